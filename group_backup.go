@@ -19,7 +19,7 @@ type GroupBackup struct {
 	Kind  string  `json:"kind"`
 	Level Level   `json:"level"`
 	// InMemoryUpTo, unless zero, says that the group could still roll back to a build that keeps this kind's state in
-	// memory. It is the highest level of such a build.
+	// memory. It is the highest feature level of such a build.
 	InMemoryUpTo Level `json:"in_memory_up_to,omitzero"`
 	// Index and Term name the last entry that the replica had applied.
 	Index uint64 `json:"index"`

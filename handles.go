@@ -62,9 +62,9 @@ func (t *handles) forget(id GroupID) {
 	}
 }
 
-// noteLevel records a replica's level in its handle. The shard calls it when the replica starts and when the level
-// changes, and with the zero level when the replica leaves this host. So it also decides whether the handle is kept
-// alive.
+// noteLevel records a replica's feature level in its handle. The shard calls it when the replica starts and when the
+// level changes, and with the zero level when the replica leaves this host. So it also decides whether the handle is
+// kept alive.
 func (h *Host) noteLevel(id GroupID, level Level) {
 	g, t := h.Group(id), &h.handles
 	g.level.Store(&level)

@@ -7,7 +7,8 @@ import "time"
 // at once until the allowance is spent, and then none is served until the next period. A host that waits a millisecond
 // between syncs stays within the allowance, and avoids those stalls.
 const (
-	// Spacing below minSpacing is not enforced, so a few stalls in a row change nothing.
+	// These bound the least time between two syncs, which grows from firstSpacing while the disk stalls. A spacing
+	// below minSpacing is not enforced, so a few stalls in a row delay no sync.
 	firstSpacing, minSpacing, maxSpacing = 250 * time.Microsecond, 500 * time.Microsecond, 8 * time.Millisecond
 	// smallSyncBytes is the average size of a sync above which spacing the syncs out would save little.
 	smallSyncBytes = 16 << 10

@@ -69,8 +69,8 @@ func (c *Client) addGroups(ctx context.Context, kind string, total int, onEvent 
 	})
 }
 
-// placeNew chooses hosts for the groups up to total that are neither in the directory nor pending. It uses only hosts
-// that are up and have room, and keeps each group within one cell if the zones allow it.
+// placeNew chooses hosts for the groups up to total that are neither in the fleet directory nor pending. It uses only
+// hosts that are up and have room, and keeps each group within one cell if the zones allow it.
 func (s *survey) placeNew(total int) ([]Placement, error) {
 	dir, groups := s.dir, slices.Concat(s.dir.Groups, s.dir.Pending)
 	known := len(groups)
@@ -155,8 +155,8 @@ func (a *Agent) refuseUsed(ctx context.Context, o order) error {
 	return err
 }
 
-// amend submits a command that changes placements, and rereads the directory. It does nothing if the command has no
-// placements.
+// amend submits a command that changes placements, and rereads the fleet directory. It does nothing if the command has
+// no placements.
 func (d *driver) amend(ctx context.Context, cmd command) error {
 	if len(cmd.Placements) == 0 {
 		return nil
@@ -192,8 +192,8 @@ func (d *driver) found(ctx context.Context, p Placement) error {
 	return nil
 }
 
-// createPending bootstraps a pending group on this host. It confirms with a linearizable read of the directory that the
-// group is new, instead of trusting the order.
+// createPending bootstraps a pending group on this host. It confirms with a linearizable read of the fleet directory
+// that the group is new, instead of trusting the order.
 func (a *Agent) createPending(ctx context.Context, o order) error {
 	if _, err := a.head(ctx); err != nil {
 		return err

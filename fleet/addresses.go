@@ -33,8 +33,8 @@ func (a *Agent) relocated(listed Host) Host {
 	return listed.movedTo(a.self)
 }
 
-// withPeers returns the given peer addresses plus those of the directory's other hosts. A starting host needs them to
-// ask its peers whether its store is an old copy.
+// withPeers returns the given peer addresses plus those of the fleet directory's other hosts. A starting host needs
+// them to ask its peers whether its store is an old copy.
 func withPeers(given map[afloat.HostID]string, dir *Directory, self afloat.HostID) map[afloat.HostID]string {
 	peers := maps.Collect(maps.All(given))
 	for _, h := range dir.Hosts {
@@ -60,8 +60,8 @@ func isLoopback(address string) bool {
 	return ip.IsLoopback() || hostName(address) == "localhost"
 }
 
-// refuseTwin returns an error if another process answers under this host's id, at the address that the directory lists.
-// boot is this process's [Report.Boot], or 0 if it has not started its host yet.
+// refuseTwin returns an error if another process answers under this host's id, at the address that the fleet directory
+// lists. boot is this process's [Report.Boot], or 0 if it has not started its host yet.
 func (a *Agent) refuseTwin(listed Host, boot uint64) error {
 	var r Report
 	if a.client.call(a.ctx, listed, a.client.timeout, "/v1/report", nil, &r) != nil || r.Boot == boot {
@@ -110,7 +110,7 @@ func (c *Client) noteRoute(to Host, err error) {
 	}
 }
 
-// misaddressed returns the hosts that run at other addresses than the newest copy of the directory lists.
+// misaddressed returns the hosts that run at other addresses than the newest copy of the fleet directory lists.
 func (s *survey) misaddressed() []afloat.HostID {
 	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
 		listed, isMember := s.dir.Host(id)

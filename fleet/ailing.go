@@ -25,7 +25,7 @@ type replicaID struct {
 	group afloat.GroupID
 }
 
-// ailment records since when a replica has been unhealthy in every survey.
+// ailment records since when a replica has been unhealthy in every survey (the hosts' collected reports).
 type ailment struct {
 	since time.Time
 	// The time starts over if the host restarts (boot), or if a leaderless replica's log grows (last), which shows that
@@ -44,8 +44,8 @@ type ailments struct {
 	mends func(*Directory, *Report) bool
 }
 
-// observe updates the record from a survey, which must cover all hosts of the groups. It sets s.ailing to the replicas
-// that have been unhealthy for at least long.
+// observe updates the record from a survey (the hosts' collected reports), which must cover all hosts of the groups. It
+// sets s.ailing to the replicas that have been unhealthy for at least long.
 func (a *ailments) observe(s *survey, groups []Placement, now time.Time, long time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -77,7 +77,8 @@ func (a *ailments) observe(s *survey, groups []Placement, now time.Time, long ti
 	}
 }
 
-// undecided reports whether some replica in found is neither healthy again nor yet known to be ailing.
+// undecided reports whether some replica in found is neither healthy again, nor has been unhealthy for so long that the
+// run gives up on it (ailing).
 func (a *ailments) undecided(s *survey) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -89,8 +90,8 @@ func (a *ailments) undecided(s *survey) bool {
 	return false
 }
 
-// ailingFirst splits the waves so that hosts with ailing replicas go first. Until those are repaired, their groups may
-// be unable to do without any other host.
+// ailingFirst splits the waves so that hosts with long-unhealthy (ailing) replicas go first. Until those replicas are
+// repaired, their groups may be unable to do without any other host.
 func (s *survey) ailingFirst(waves [][]afloat.HostID) [][]afloat.HostID {
 	ailing := map[afloat.HostID]bool{}
 	for id, mendable := range s.ailing {
@@ -104,8 +105,8 @@ func (s *survey) ailingFirst(waves [][]afloat.HostID) [][]afloat.HostID {
 	return slices.DeleteFunc(append(first, rest...), func(wave []afloat.HostID) bool { return len(wave) == 0 })
 }
 
-// mends reports whether the run may repair an ailing replica on this host by restarting it. That is so in a rollback,
-// in a rolling restart, and while the host does not run the goal's release yet.
+// mends reports whether the run may repair a long-unhealthy replica on this host by restarting the host. That is so in
+// a rollback, in a rolling restart, and while the host does not run the goal's release yet.
 func (c course) mends(dir *Directory, r *Report) bool {
 	return c.action == actionBack || c.action == actionRestart || !r.runs(c.goalOf(dir, r.ID, r))
 }
@@ -171,7 +172,8 @@ func (s *survey) unfit(id replicaID) bool {
 	return s.adrift(id.host, id.group) != nil
 }
 
-// givenUp reports whether the run no longer waits for a replica, because it is ailing or its host counts as dead.
+// givenUp reports whether the run no longer waits for a replica, because it has long been unhealthy or its host counts
+// as dead.
 func (s *survey) givenUp(host afloat.HostID, group afloat.GroupID) bool {
 	_, ailing := s.ailing[replicaID{host, group}]
 	return ailing || slices.Contains(s.dead, host)

@@ -28,7 +28,7 @@ type Announcement struct {
 	// Zone is "" unless the host has ever changed its zone. A host of version 0.0.6 drops it, and keeps the zone that
 	// the log has.
 	Zone string `json:"zone,omitempty"`
-	// HoldsUnlisted means that the host holds a group which the directory does not list, such as one that the
+	// HoldsUnlisted means that the host holds a group which the fleet directory does not list, such as one that the
 	// application created itself.
 	HoldsUnlisted bool `json:"holds_unlisted,omitempty"`
 	// Unlisted has those groups, any in which the host is about to vote, and any that it has lost with a store. A
@@ -36,7 +36,7 @@ type Announcement struct {
 	Unlisted []afloat.GroupID `json:"unlisted,omitempty"`
 }
 
-// announceGap is how often a host checks its announcement, unless its copy of the directory changes sooner.
+// announceGap is how often a host checks its announcement, unless its copy of the fleet directory changes sooner.
 const announceGap = 2 * time.Second
 
 // withAnnouncementsOf returns d with the newer announcements of other, which may be nil. It returns d itself if other
@@ -84,9 +84,9 @@ func (d *Directory) hasMoved(id afloat.HostID) bool {
 	return ok && said.From != now
 }
 
-// forTheLog returns a copy of d that can be written to the directory's log. It has no announcements or ancestries,
-// which a replica of an earlier build could not keep. It also has each host's addresses from before its announcements,
-// since [Directory.hasMoved] compares with the addresses in the log.
+// forTheLog returns a copy of d that can be written to the fleet directory's log. It has no announcements or
+// ancestries, which a replica of an earlier build could not keep. It also has each host's addresses from before its
+// announcements, since [Directory.hasMoved] compares with the addresses in the log.
 func (d *Directory) forTheLog() *Directory {
 	d = new(*d)
 	d.Hosts = slices.Clone(d.Hosts)
@@ -118,8 +118,8 @@ func (a *Agent) keepAnnouncing() {
 	}
 }
 
-// announce renews this host's announcement if it is out of date, and sends it to the directory's hosts. The other hosts
-// get it through their long polls of those hosts.
+// announce renews this host's announcement if it is out of date, and sends it to the fleet directory's hosts. The other
+// hosts get it through their long polls of those hosts.
 func (a *Agent) announce() error {
 	told, err := a.renewAnnouncement()
 	if len(told) == 0 {
@@ -129,8 +129,8 @@ func (a *Agent) announce() error {
 	return sleep(a.ctx, announceGap)                                                              // or two processes with one id would overwrite each other at full speed
 }
 
-// renewAnnouncement updates this host's announcement in its own copy of the directory. If the announcement has changed,
-// it returns the hosts that should be sent it.
+// renewAnnouncement updates this host's announcement in its own copy of the fleet directory. If the announcement has
+// changed, it returns the hosts that should be sent it.
 func (a *Agent) renewAnnouncement() ([]Host, error) {
 	a.announcing.Lock()
 	defer a.announcing.Unlock()
@@ -194,8 +194,9 @@ func (a *Agent) takeAnnouncements(r *http.Request) (any, error) {
 	})
 }
 
-// followAnnouncements fetches announcements that some hosts report having, and that the survey's copy of the directory
-// may lack. A silent host that has announced a new admin address is removed from s.down, so that it is asked again.
+// followAnnouncements fetches announcements that some hosts report having, and that the survey's copy of the fleet
+// directory may lack. A silent host that has announced a new admin address is removed from s.down, so that it is asked
+// again.
 func (s *survey) followAnnouncements(ctx context.Context, c *Client, asked []Host) {
 	fetched := map[int64]bool{0: true}
 	for _, h := range asked {

@@ -248,9 +248,9 @@ func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Direc
 	return dir, nil
 }
 
-// planCopies returns a logCopy for each group in the directory and each group that the application created itself,
-// ordered by id. If the only failure is that some groups of the last cut have no quorum, it returns them in behind,
-// together with the other groups' copies and the error.
+// planCopies returns a logCopy for each group in the fleet directory and each group that the application created
+// itself, ordered by id. If the only failure is that some groups of the last cut have no quorum, it returns them in
+// behind, together with the other groups' copies and the error.
 func (at *instant) planCopies(dir *Directory, last *timeline.Cut) (copies []*logCopy, behind []afloat.GroupID, lack error) {
 	var groups []afloat.GroupID
 	for _, p := range dir.Groups {
@@ -261,8 +261,8 @@ func (at *instant) planCopies(dir *Directory, last *timeline.Cut) (copies []*log
 			groups = append(groups, group)
 		}
 	}
-	// A group that the directory does not list is known only to its own hosts. So it counts as dissolved only if no
-	// absent host may hold such a group.
+	// A group that the fleet directory does not list is known only to its own hosts. So it counts as dissolved only if
+	// no absent host may hold such a group.
 	for _, id := range sortedKeys(at.absent) {
 		for i := len(dir.Groups); i < len(last.Groups) && dir.Announced[id].HoldsUnlisted; i++ {
 			if dir.lacks(last.Groups[i].Group) {

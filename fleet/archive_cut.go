@@ -39,7 +39,8 @@ type instant struct {
 	ends   map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd
 	absent map[afloat.HostID]error
 	late   bool
-	// programs names the programs of the hosts that serve an application group and are not on probation.
+	// programs names the programs of the hosts that serve an application group and are not on probation (with a state
+	// that is not yet verified).
 	programs []string
 	// took is how long the hosts took to pause.
 	took time.Duration

@@ -117,8 +117,8 @@ type backupRun struct {
 	failed []afloat.HostID
 }
 
-// saveAll saves groups, and rereads the directory, until it reads a directory whose groups are all saved already. So no
-// saved state can refer to a group that the backup lacks.
+// saveAll saves groups, and rereads the fleet directory, until it reads a directory whose groups are all saved already.
+// So no saved state can refer to a group that the backup lacks.
 func (b *backupRun) saveAll(ctx context.Context) (archive.Manifest, error) {
 	for {
 		if _, err := b.Directory(ctx); err != nil {
@@ -181,8 +181,8 @@ func (d *Directory) backendToRestore(common string) string {
 	return common
 }
 
-// groupsToSave returns the groups that the directory lists and those that the application created itself, each with its
-// leader as the first host.
+// groupsToSave returns the groups that the fleet directory lists and those that the application created itself, each
+// with its leader as the first host.
 func (s *survey) groupsToSave() []Placement {
 	groups := slices.Clone(s.dir.Groups)
 	for group, holders := range s.unlistedGroups() {
@@ -196,7 +196,7 @@ func (s *survey) groupsToSave() []Placement {
 	return groups
 }
 
-// kindOf asks a group's hosts for its kind, unless the survey has it.
+// kindOf asks a group's hosts for its kind, unless the survey (the hosts' collected reports) has it.
 func (b *backupRun) kindOf(ctx context.Context, p Placement) (string, error) {
 	if lead := b.survey.leads[p.Group]; lead != nil {
 		return lead.Kind, nil

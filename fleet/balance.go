@@ -157,8 +157,8 @@ func (a *Agent) failovers() (n uint64) {
 }
 
 // yieldWithoutDirectory drains a host that becomes a leader before it has any directory, until it gets one. This can
-// happen because leaders refill a new disk even while no host that it can ask for the directory is up. Clients that
-// were sent to such a host would not be served.
+// happen because leaders refill a new disk even while no host that it can ask for the fleet directory is up. Clients
+// that were sent to such a host would not be served.
 func (a *Agent) yieldWithoutDirectory() {
 	timeout := cmp.Or(a.config.ElectionTimeout, time.Second)
 	for a.edition.Load().dir.Version == 0 && sleep(a.ctx, timeout) == nil {

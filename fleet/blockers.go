@@ -75,7 +75,8 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 				note(about, s.whole(one))
 			case !restarted[id]:
 			case !s.givenUp(id, group.Group) && slices.ContainsFunc(group.Hosts, func(peer afloat.HostID) bool { return restarted[peer] && s.ailing[replicaID{peer, group.Group}] }):
-				// The ailing replicas are restarted first, and the group is checked after they are repaired.
+				// Replicas that have long been unhealthy are restarted first, and the group is checked after they are
+				// repaired.
 			default:
 				note(about, cmp.Or(s.threat(commands, one), s.spare(id, one)))
 			}
@@ -84,8 +85,9 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 	return found
 }
 
-// foreseeing returns a copy of the survey as the run would see it: with the previous controller's drains undone, and
-// with every unhealthy replica that the run may repair counted as ailing.
+// foreseeing returns a copy of the hosts' reports as the planned rollout or restart would see them. Hosts that an
+// earlier command drained count as undrained, and every unhealthy replica that the run may repair counts as one that it
+// need not wait for (ailing).
 func (s *survey) foreseeing(c course) *survey {
 	ahead := *s
 	ahead.reports = map[afloat.HostID]*Report{}
@@ -101,8 +103,8 @@ func (s *survey) foreseeing(c course) *survey {
 	return &ahead
 }
 
-// lasting keeps only the obstacles that appeared in every survey. Among thousands of groups some leader is always
-// changing, so there may never be a single survey without any.
+// lasting keeps only the obstacles that appeared in every survey (the hosts' collected reports). Among thousands of
+// groups some leader is always changing, so there may never be a single survey without any.
 type lasting struct {
 	obstacles []obstacle
 	looked    bool

@@ -11,7 +11,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// cacheNote is the name under which the store keeps the host's copy of the directory.
+// cacheNote is the name under which the store keeps the host's copy of the fleet directory.
 const cacheNote = "directory"
 
 // hintDelay is how long the host may put off saving a new directory whose changes are only routing hints for it. A save
@@ -34,9 +34,9 @@ func readCache(config afloat.Config) cachedCopy {
 	return cachedCopy{}
 }
 
-// loadCache offers the directory that the open store has cached, which is usually the same as early. A store that turns
-// out to be old or damaged discards its notes. Its copy still came from the directory's log, and may be the only one
-// left, so a.book is offered instead.
+// loadCache offers the fleet directory that the open store has cached, which is usually the same as early. A store that
+// turns out to be old or damaged discards its notes. Its copy still came from the directory's log, and may be the only
+// one left, so a.book is offered instead.
 func (a *Agent) loadCache(early cachedCopy) {
 	data, err := a.host.Storage().Note(cacheNote)
 	dir := early.dir
@@ -54,7 +54,7 @@ func (a *Agent) loadCache(early cachedCopy) {
 	}
 }
 
-// saveCache writes an edition of the directory to the store, unless it is already saved.
+// saveCache writes an edition of the fleet directory to the store, unless it is already saved.
 func (a *Agent) saveCache(e *edition) {
 	if e.dir == a.saved || e.dir.Version == 0 {
 		return
@@ -68,7 +68,7 @@ func (a *Agent) saveCache(e *edition) {
 
 // onlyHints reports whether an edition differs from the saved directory, which may be nil, only in ways that the host
 // need not remember after a crash. Those are the placement of other hosts' groups, and the progress of an unfinished
-// bootstrap. A host that holds a replica of the directory saves every placement.
+// bootstrap. A host that holds a replica of the fleet directory saves every placement.
 func (e *edition) onlyHints(saved *Directory, self afloat.HostID) bool {
 	if saved == nil || saved.founded() != e.founded {
 		return false

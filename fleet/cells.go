@@ -46,7 +46,7 @@ type InitialPlacement struct {
 	Policy
 	// Groups, if it is given, lists the hosts of each group from 1 on, the preferred leader first.
 	Groups [][]afloat.HostID `json:"groups,omitempty"`
-	// Directory, if it is given, lists the directory's hosts. The first bootstraps the cluster, and must have the
+	// Directory, if it is given, lists the fleet directory's hosts. The first bootstraps the cluster, and must have the
 	// lowest id of all.
 	Directory []afloat.HostID `json:"directory,omitempty"`
 }
@@ -192,8 +192,8 @@ func placeGroup(cells []*layout, group afloat.GroupID, replicas int) Placement {
 	return best
 }
 
-// placeDirectory puts the directory's group in the cell that has the lowest host id, so that it gives no host a new
-// peer. If that cell is too small, it continues with the next. The host with the lowest id comes first, since it
+// placeDirectory puts the fleet directory's group in the cell that has the lowest host id, so that it gives no host a
+// new peer. If that cell is too small, it continues with the next. The host with the lowest id comes first, since it
 // bootstraps the cluster.
 func placeDirectory(cells [][]Host, replicas int) Placement {
 	p := Placement{Group: DirectoryGroup}

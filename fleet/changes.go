@@ -11,7 +11,7 @@ import (
 // them to its own copy, and checks the result against the sender's digest. After that, the result is treated exactly
 // like a copy that was sent whole. See journal/design/wide-fleets.md.
 
-// changes is a delta that turns an earlier copy of the directory into a later one from the same log.
+// changes is a delta that turns an earlier copy of the fleet directory into a later one from the same log.
 type changes struct {
 	// Tag is the later copy's digest. Frame is the later copy without its lists of hosts and groups.
 	Tag   string    `json:"tag"`
@@ -74,7 +74,7 @@ type changeIndex struct {
 	hosts, groups []uint64 // in the order of the directory's lists
 }
 
-// following returns the index for the directory next, given that x is the index for last.
+// following returns the index for the fleet directory next, given that x is the index for last.
 func (x changeIndex) following(last, next *Directory) changeIndex {
 	after := changeIndex{oldest: next.Version, hosts: make([]uint64, len(next.Hosts)), groups: make([]uint64, len(next.Groups))}
 	if last.Version == 0 || last.Incarnation != next.Incarnation {
@@ -96,8 +96,8 @@ func (x changeIndex) following(last, next *Directory) changeIndex {
 	return after
 }
 
-// changesSince returns the delta from the revision base to this edition. It returns nil if the delta is not known, or
-// if a whole copy would be smaller.
+// changesSince returns the delta from the revision base to this edition (an adopted version of the directory). It
+// returns nil if the delta is not known, or if a whole copy would be smaller.
 func (e *edition) changesSince(base revision) *changes {
 	x, dir := e.index, e.dir
 	if base.version == 0 || base.incarnation != dir.Incarnation || base.version < x.oldest || base.version > dir.Version {

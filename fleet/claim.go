@@ -23,7 +23,8 @@ type Claim struct {
 	// again.
 	Epoch  uint64 `json:"epoch"`
 	Driver string `json:"driver"`
-	// Held is false once the controller has released the claim. It stays true if the controller was killed.
+	// Held is false once the controller has released the claim (the fencing lock). It stays true if the controller was
+	// killed.
 	Held bool `json:"held"`
 	// Beat counts the controller's heartbeats. Seen is the controller's clock at the last one, or the operator's
 	// clock at a later pause.
@@ -37,8 +38,8 @@ type Claim struct {
 	Wave  int             `json:"wave,omitempty"`
 	Waves int             `json:"waves,omitempty"`
 	Hosts []afloat.HostID `json:"hosts,omitempty"`
-	// Working has the hosts that are being worked on, and those with learners that an unfinished move has added.
-	// After the controller has released the claim, the hosts whose failure halted it have [PhaseHalted].
+	// Working has the hosts that are being worked on, and those with learners that an unfinished move has added. After
+	// the controller has released the claim (the fencing lock), the hosts whose failure halted it have [PhaseHalted].
 	Working map[afloat.HostID]Phase `json:"working,omitempty"`
 	// Commands are the restart commands, of this controller or earlier ones, that may still stop a host.
 	Commands []OpenCommand `json:"commands,omitempty"`
@@ -49,7 +50,8 @@ type Claim struct {
 	Extensions Extensions `json:"extensions,omitempty"`
 }
 
-// holder identifies a controller and the epoch of its claim. It is zero in an order that an operator gives directly.
+// holder identifies a controller and the epoch of its claim (the fencing lock). It is zero in an order that an operator
+// gives directly.
 type holder struct {
 	Epoch  uint64 `json:"epoch,omitzero"`
 	Driver string `json:"driver,omitzero"`
@@ -65,7 +67,8 @@ func (c Claim) admits(sender holder) error {
 	return nil
 }
 
-// sameBeat reports whether the claim now has the same holder and heartbeat count as c, which may be nil.
+// sameBeat reports whether the claim (the fencing lock) now has the same holder and heartbeat count as c, which may be
+// nil.
 func (c *Claim) sameBeat(now Claim) bool {
 	return c != nil && c.holder() == now.holder() && c.Beat == now.Beat
 }
@@ -106,8 +109,8 @@ func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent fu
 	return c.driveSince(ctx, c.datedOutset(ctx, nil, 0), action, goal, onEvent, work)
 }
 
-// driveSince is drive for a command that began earlier. outset is the claim as it was then, or nil. A pause that was
-// requested since then stops the command.
+// driveSince is drive for a command that began earlier. outset is the claim (the fencing lock) as it was then, or nil.
+// A pause that was requested since then stops the command.
 func (c *Client) driveSince(ctx context.Context, outset *Claim, action string, goal Goal, onEvent func(Event),
 	work func(context.Context, *driver) error,
 ) error {
@@ -173,9 +176,9 @@ func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Clai
 
 var errPausedEarly = fmt.Errorf("%w since this command began; nothing was changed. Run it again to go on", ErrPaused)
 
-// outset returns the claim as it was when plan p was made, or the current claim if there is no plan. If the directory
-// does not answer, it uses the claim that the directory's replicas report. That claim may be stale or missing, so an
-// old pause may then be mistaken for a new one.
+// outset returns the claim (the fencing lock) as it was when plan p was made, or the current claim if there is no plan.
+// If the fleet directory does not answer, it uses the claim that the directory's replicas report. That claim may be
+// stale or missing, so an old pause may then be mistaken for a new one.
 func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 	if p != nil && p.outset != nil {
 		return p.outset
@@ -192,9 +195,10 @@ func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 // clockSlack is the assumed maximum difference between two operators' clocks.
 const clockSlack = 5 * time.Second
 
-// datedOutset is outset for a step that cannot be undone. A slow read of the claim may already include a pause that was
-// requested after the command began. So after a slow read, a pause counts as new unless it is dated more than slack
-// before the command began. Only a commit uses any slack, since other commands are often run right after a pause.
+// datedOutset is outset for a step that cannot be undone. A slow read of the claim (the fencing lock) may already
+// include a pause that was requested after the command began. So after a slow read, a pause counts as new unless it is
+// dated more than slack before the command began. Only a commit uses any slack, since other commands are often run
+// right after a pause.
 func (c *Client) datedOutset(ctx context.Context, p *Plan, slack time.Duration) *Claim {
 	began := time.Now()
 	if seen := c.outset(ctx, p); time.Since(began) < c.timeout || seen.Seen.Before(began.Add(-slack)) {
@@ -215,8 +219,8 @@ func (c *Claim) mayHidePause(earlier *Claim) bool {
 	return earlier != nil && earlier.Epoch > 0 && (c.Epoch > earlier.Epoch+1 || earlier.Held && c.Epoch > earlier.Epoch)
 }
 
-// rivals returns a blocker for a plan if a live controller holds the fencing lock. It returns nothing if the directory
-// does not answer, since that is reported as a separate blocker.
+// rivals returns a blocker for a plan if a live controller holds the fencing lock. It returns nothing if the fleet
+// directory does not answer, since that is reported as a separate blocker.
 func (c *Client) rivals(ctx context.Context) []string {
 	if h, err := c.headOnce(ctx); err != nil || !h.Claim.Held {
 		return nil
@@ -227,8 +231,8 @@ func (c *Client) rivals(ctx context.Context) []string {
 	return nil
 }
 
-// swapClaim replaces the claim last with next. It fails if the claim has changed hands or had another heartbeat since
-// last was read.
+// swapClaim replaces the claim last with next. It fails if the claim (the fencing lock) has changed hands or had
+// another heartbeat since last was read.
 func (c *Client) swapClaim(ctx context.Context, last, next Claim) (Claim, error) {
 	next.Beat, next.Seen, next.Working = last.Beat, time.Now().UTC(), withJoining(nil, last.joining())
 	h, err := c.submit(ctx, command{Op: opTake, holder: holder{Epoch: last.Epoch}, Claim: next})
@@ -299,8 +303,8 @@ func (d *driver) keepBeating(ctx context.Context) {
 	}
 }
 
-// beat applies change to the claim, and sends it as a heartbeat. It returns once the directory has recorded it, which
-// the directory does only while this controller still holds the fencing lock.
+// beat applies change to the claim, and sends it as a heartbeat. It returns once the fleet directory has recorded it,
+// which the directory does only while this controller still holds the fencing lock.
 func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	d.mu.Lock()
 	change(&d.claim)
@@ -320,8 +324,8 @@ func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	return err
 }
 
-// confirm returns just after the directory has confirmed that this controller holds the fencing lock. It asks again if
-// the answer took a whole lease, since another controller could have taken over in that time.
+// confirm returns just after the fleet directory has confirmed that this controller holds the fencing lock. It asks
+// again if the answer took a whole lease, since another controller could have taken over in that time.
 func (d *driver) confirm(ctx context.Context) error {
 	return retry(ctx, d.patience, func() error {
 		asked := time.Now()
@@ -372,7 +376,8 @@ func (d *driver) inherited() []afloat.HostID {
 	return slices.Clone(d.claim.Hosts)
 }
 
-// emit reports a step to the caller's onEvent. It also records the host's phase in the claim, where status shows it.
+// emit reports a step to the caller's onEvent. It also records the host's phase in the claim (the fencing lock), where
+// status shows it.
 func (d *driver) emit(e Event) {
 	d.mu.Lock()
 	e.Time, e.Wave, e.Waves = time.Now(), d.claim.Wave, d.claim.Waves

@@ -51,8 +51,8 @@ func (s *survey) threat(commands []OpenCommand, groups []Placement) error {
 	return nil
 }
 
-// strays returns the restart commands whose controller no longer holds the claim, so that nobody is waiting for their
-// outcome.
+// strays returns the restart commands whose controller no longer holds the claim (the fencing lock), so that nobody is
+// waiting for their outcome.
 func (c *Claim) strays() []OpenCommand {
 	if c == nil {
 		return nil
@@ -69,8 +69,8 @@ func (d *driver) closeCommands(over func(OpenCommand) bool) []OpenCommand {
 	return slices.DeleteFunc(slices.Clone(d.claim.Commands), func(c OpenCommand) bool { return c.Driver == d.claim.Driver })
 }
 
-// commandRestart records the operator's restart command in the claim, and runs it. The caller must call seen once it
-// sees that the host has restarted.
+// commandRestart records the operator's restart command in the claim (the fencing lock), and runs it. The caller must
+// call seen once it sees that the host has restarted.
 func (j *hostJob) commandRestart(ctx context.Context, goal Goal, boot uint64) (seen func(), err error) {
 	j.mu.Lock()
 	open := OpenCommand{Driver: j.claim.Driver, Host: j.id, Release: goal.name(), Boot: boot}
@@ -126,8 +126,8 @@ func parseRestartCommand(text string) (*template.Template, error) {
 	return t, nil
 }
 
-// plainWord matches the values from the directory that may be put into a shell command. A host enrols itself in the
-// directory, and must not be able to inject commands on the operator's machine that way.
+// plainWord matches the values from the fleet directory that may be put into a shell command. A host enrols itself in
+// the directory, and must not be able to inject commands on the operator's machine that way.
 var plainWord = regexp.MustCompile(`^([A-Za-z0-9\[][A-Za-z0-9_.:/@%+=\[\]-]*)?$`)
 
 func (j *hostJob) runCommand(ctx context.Context, goal Goal) error {

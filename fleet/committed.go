@@ -25,7 +25,7 @@ type Commit struct {
 
 // Abilities are what a release can do, as a host that ran it reported.
 type Abilities struct {
-	// Supports is the highest level that it can read, for each kind.
+	// Supports is the highest feature level that it can read, for each kind.
 	Supports map[string]afloat.Level `json:"supports"`
 	Backends []string                `json:"backends"`
 }
@@ -102,7 +102,7 @@ func (s *survey) newCommit(goal Goal, open *Ends) *Commit {
 	return c
 }
 
-// commonLevels returns, for each kind, the highest level that every host which runs it supports.
+// commonLevels returns, for each kind, the highest feature level that every host which runs it supports.
 func (s *survey) commonLevels() map[string]afloat.Level {
 	levels := map[string]afloat.Level{}
 	for _, h := range s.dir.Hosts {
@@ -115,8 +115,8 @@ func (s *survey) commonLevels() map[string]afloat.Level {
 }
 
 // outgrewCommit reports whether all hosts have moved past the last commit without a rollout: they share another release
-// or backend, or they all support a higher level than was committed. That happens after a manual upgrade, or when the
-// file behind a release's name was replaced.
+// or backend, or they all support a higher feature level than was committed. That happens after a manual upgrade, or
+// when the file behind a release's name was replaced.
 func (s *survey) outgrewCommit() bool {
 	last := s.dir.Commit
 	for _, id := range s.present() {
@@ -156,7 +156,7 @@ func uncommittedAdvice(hosts []afloat.HostID) string {
 	return fmt.Sprintf("the fleet is mixed, and what runs on %s is not committed; give every host the same program and backend, and then commit", listed("host", hosts))
 }
 
-// couldRaise reports whether some group is below a level that all hosts support.
+// couldRaise reports whether some group is below a feature level that all hosts support.
 func (s *survey) couldRaise() bool {
 	levels := s.commonLevels()
 	for _, lead := range s.leads {
@@ -183,7 +183,7 @@ func (s *survey) pinned() []afloat.HostID {
 
 // foundingLevel returns the floor that a host's store gets merely by bootstrapping a group of a kind, which does not
 // prevent a rollback. It returns zero if the program on which the host began the open rollout is known not to support
-// that level.
+// that feature level.
 func (s *survey) foundingLevel(id afloat.HostID, kind string) afloat.Level {
 	level := s.reports[id].FoundsAt[kind]
 	if open := s.dir.Rollout; open != nil {
@@ -195,7 +195,7 @@ func (s *survey) foundingLevel(id afloat.HostID, kind string) afloat.Level {
 }
 
 // reversible reports whether a rollback is still allowed. It is false from a commit until the next rollout begins, and
-// once a level has been raised by other means.
+// once a feature level has been raised by other means.
 func (s *survey) reversible() bool {
 	open := s.dir.Rollout != nil && s.dir.Rollout.Stage != WentBack
 	return (open || s.dir.Commit == nil) && len(s.pinned()) == 0

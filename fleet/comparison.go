@@ -90,7 +90,7 @@ type comparer struct {
 	persistence time.Duration
 	// returned lists the hosts that are known to have run the new build, whatever they report: see [panel].
 	returned []afloat.HostID
-	// skipsProbation leaves out the replicas of hosts that are on probation.
+	// skipsProbation leaves out the replicas of hosts that are on probation (with a state that is not yet verified).
 	skipsProbation bool
 
 	mu sync.Mutex

@@ -9,9 +9,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A survey cannot prove that a group's members match the directory. It may have missed the leader, and a leader that it
-// found may be deposed, or show a membership change that is never committed. So a quorum of the group has to confirm
-// the members.
+// A survey cannot prove that a group's members match the fleet directory. It may have missed the leader, and a leader
+// that it found may be deposed, or show a membership change that is never committed. So a quorum of the group has to
+// confirm the members.
 
 // confirmTime is how long to wait for a leader of a group that has no data to copy. It allows for several elections, or
 // for two surveys that wait for a silent host.

@@ -81,8 +81,8 @@ func (r *roller) crashed(s *survey) error {
 	return nil
 }
 
-// blame records in the claim that the run halts because of this host. The operator then knows of the failure, so the
-// next run may try the host again.
+// blame records in the claim (the fencing lock) that the run halts because of this host. The operator then knows of the
+// failure, so the next run may try the host again.
 func (d *driver) blame(id afloat.HostID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

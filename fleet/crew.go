@@ -79,9 +79,9 @@ func (c *crew) end(t *turn) {
 	close(t.ended)
 }
 
-// runWave records waves[0] in the claim, and takes its hosts through their steps. It returns early, with no hosts, if
-// it leaves stragglers behind. Otherwise it waits for the whole crew, and returns the hosts of the wave that were not
-// postponed because of a dead host.
+// runWave records waves[0] in the claim (the fencing lock), and takes its hosts through their steps. It returns early,
+// with no hosts, if it leaves stragglers behind. Otherwise it waits for the whole crew, and returns the hosts of the
+// wave that were not postponed because of a dead host.
 func (r *roller) runWave(ctx context.Context, c *crew, number int, waves [][]afloat.HostID) (taken []afloat.HostID, err error) {
 	turns, next := c.admit(r, waves[0]), slices.Concat(waves[1:min(2, len(waves))]...)
 	err = r.beat(ctx, func(claim *Claim) { claim.Wave, claim.Waves, claim.Hosts = number, number-1+len(waves), c.claimed() })

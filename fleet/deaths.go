@@ -254,7 +254,8 @@ func (j *hostJob) soak(ctx context.Context, lastWave []afloat.HostID) error {
 	return err
 }
 
-// repairAfter returns [Options.RepairAfter], preferably as the directory's leader has it. Hosts of version 0.0.6 report none.
+// repairAfter returns [Options.RepairAfter], preferably as the fleet directory's leader has it. Hosts of version 0.0.6
+// report none.
 func (s *survey) repairAfter() (after time.Duration) {
 	if lead := s.leads[DirectoryGroup]; lead != nil && s.reports[lead.Leader] != nil {
 		after = s.reports[lead.Leader].RepairAfter

@@ -40,7 +40,7 @@ func (d *Directory) tag() string {
 	return fmt.Sprintf(`W/"%x"`, sha256.Sum256(data))
 }
 
-// frame returns the directory without its two long lists, those of hosts and of groups.
+// frame returns the fleet directory without its two long lists, those of hosts and of groups.
 func (d *Directory) frame() Directory {
 	frame := *d
 	frame.Hosts, frame.Groups = nil, nil

@@ -14,7 +14,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// DirectoryGroup is the group that holds the directory. The application's are numbered from 1.
+// DirectoryGroup is the group that holds the fleet directory. The application's are numbered from 1.
 const DirectoryGroup afloat.GroupID = 1_000_000
 
 // Directory is the fleet's replicated metadata: its hosts, the placement of its groups, and the state of its rollout.
@@ -23,8 +23,8 @@ type Directory struct {
 	// Version grows with every change. It is 0 for the draft that is made from the cluster file before the bootstrap,
 	// which has only the hosts' addresses.
 	Version uint64 `json:"version"`
-	// Cluster is the cluster's name. ClusterID and Incarnation, which is that of
-	// the directory's own group, name the log that this directory came from.
+	// Cluster is the cluster's name. ClusterID and Incarnation, which is that of the fleet directory's own group, name
+	// the log that this directory came from.
 	Cluster     string             `json:"cluster"`
 	ClusterID   afloat.ClusterID   `json:"cluster_id,omitzero"`
 	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
@@ -38,15 +38,15 @@ type Directory struct {
 	// Recoveries lists the forced recoveries. A host that learns of one stops its replica of the replaced history.
 	Recoveries afloat.Recoveries `json:"recoveries,omitempty"`
 	// Ancestries record, in order, which earlier recoveries each recovery knew of. They spread between the hosts'
-	// copies of the directory, and are not in its log.
+	// copies of the fleet directory, and are not in its log.
 	Ancestries []Ancestry `json:"ancestries,omitempty"`
-	// Announced has what each host last said of itself. It spreads between the hosts' copies of the directory, and is
-	// not in its log.
+	// Announced has what each host last said of itself. It spreads between the hosts' copies of the fleet directory,
+	// and is not in its log.
 	Announced map[afloat.HostID]Announcement `json:"announced,omitempty"`
 	// Policy is how groups are placed, and Replicas is how many a new group gets.
 	Policy   Policy `json:"policy,omitzero"`
 	Replicas int    `json:"replicas,omitempty"`
-	// Own is where the directory itself is held, and Groups[i] is where group i+1 is.
+	// Own is where the fleet directory itself is held, and Groups[i] is where group i+1 is.
 	Own    Placement   `json:"own"`
 	Groups []Placement `json:"groups"`
 	// Added is the number of groups at the end of Groups that were added after the bootstrap. Pending are groups that
@@ -87,7 +87,7 @@ func (d *Directory) InitialGroups() []Placement { return d.Groups[:len(d.Groups)
 // does not record it, so the existing groups decide.
 func (d *Directory) replicas() int { return cmp.Or(d.Replicas, mostWanted(d.Groups)) }
 
-// placement returns the placement of a group, which may be the directory's own group.
+// placement returns the placement of a group, which may be the fleet directory's own group.
 func (d *Directory) placement(group afloat.GroupID) (Placement, bool) {
 	if p := d.slot(group); p != nil {
 		return *p, true
@@ -105,8 +105,8 @@ func (d *Directory) slot(group afloat.GroupID) *Placement {
 	return nil
 }
 
-// founded reports whether the bootstrap is complete: the directory is written, and every group in it has had a leader.
-// Clients are routed by the directory only after that.
+// founded reports whether the bootstrap is complete: the fleet directory is written, and every group in it has had a
+// leader. Clients are routed by the directory only after that.
 func (d *Directory) founded() bool {
 	return d.Version > 0 && !d.Restoring() && !d.hasNewGroups()
 }
@@ -123,16 +123,16 @@ func (d *Directory) hasNewGroups() bool {
 // copies and snapshots.
 func (d *Directory) Restoring() bool { return d.Version > 0 && !d.Own.Founded && !d.hasNewGroups() }
 
-// beingFounded reports whether the directory is written, but some group in it is not yet bootstrapped. It may be called
-// on a nil directory.
+// beingFounded reports whether the fleet directory is written, but some group in it is not yet bootstrapped. It may be
+// called on a nil directory.
 func (d *Directory) beingFounded() bool {
 	return d != nil && d.Version > 0 && !d.Restoring() && !d.founded()
 }
 
-// all returns the placement of every group, with the directory's own group last.
+// all returns the placement of every group, with the fleet directory's own group last.
 func (d *Directory) all() []Placement { return append(slices.Clip(d.Groups), d.Own) }
 
-// HeldBy returns the groups that are placed on a host, including the directory's own group.
+// HeldBy returns the groups that are placed on a host, including the fleet directory's own group.
 func (d *Directory) HeldBy(host afloat.HostID) []Placement {
 	var held []Placement
 	for _, p := range d.Groups {

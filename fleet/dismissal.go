@@ -23,8 +23,8 @@ import (
 const (
 	// dismissalNote is the name under which the store keeps the id of the host that said that this one is retired.
 	dismissalNote = "retired"
-	// bystanders is how many random hosts are asked in addition to the directory's hosts, in case those have all been
-	// replaced.
+	// bystanders is how many random hosts are asked in addition to the fleet directory's hosts, in case those have all
+	// been replaced.
 	bystanders = 8
 )
 
@@ -87,7 +87,7 @@ func (a *Agent) askAround(known *Directory, earlier ...answer) (*Directory, erro
 	return newest, err
 }
 
-// witnesses returns the hosts to ask: the directory's replicas, the hosts of the earlier answers, some others at
+// witnesses returns the hosts to ask: the fleet directory's replicas, the hosts of the earlier answers, some others at
 // random, and the join addresses.
 func (a *Agent) witnesses(known *Directory, earlier []answer) []Host {
 	var hosts []Host

@@ -222,8 +222,8 @@ func (r *Replica) bytesToHash(least int64) int64 {
 }
 
 // compareAll compares the replicas of every group that has a leader, and returns the reasons that block a commit. The
-// directory's group is compared only if it is known to differ. Hashing is not rate limited, so each host hashes only a
-// few groups at a time, unless they are small. compareAll stops once paused returns an error.
+// fleet directory's group is compared only if it is known to differ. Hashing is not rate limited, so each host hashes
+// only a few groups at a time, unless they are small. compareAll stops once paused returns an error.
 func (c *Client) compareAll(ctx context.Context, s *survey, paused func() error) (reasons []string, err error) {
 	groups := slices.DeleteFunc(append(s.groups(), s.unlistedWithLeaders()...), func(p Placement) bool {
 		return p.Group == DirectoryGroup && s.diverged()[p.Group] == nil || s.snapshotsVary(p)

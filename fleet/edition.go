@@ -16,8 +16,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A request for a host's copy of the directory may carry these headers. A host of version 0.0.6 (4e5f285d) neither
-// sends nor reads them, and always answers with its whole copy.
+// A request for a host's copy of the fleet directory may carry these headers. A host of version 0.0.6 (4e5f285d)
+// neither sends nor reads them, and always answers with its whole copy.
 const (
 	// sinceHeader names the incarnation and version that the caller has, as in sinceFormat. The reply may then be 226, with [changes].
 	sinceHeader, sinceFormat = "Afloat-Since", "%d/%d"
@@ -30,8 +30,8 @@ const (
 // compressFromBytes is the size from which a whole copy is compressed.
 const compressFromBytes = 16 << 10
 
-// edition is a version of the directory that this host has adopted. It caches the encodings and the digest, so that
-// each is computed once for all callers.
+// edition is a version of the fleet directory that this host has adopted. It caches the encodings and the digest, so
+// that each is computed once for all callers.
 type edition struct {
 	dir     *Directory
 	founded bool        // dir.founded()
@@ -43,7 +43,7 @@ type edition struct {
 	outdated            chan struct{} // closed when the host adopts the next edition
 }
 
-// newEdition returns an edition of dir. whole returns the directory to send to callers that ask for a whole copy.
+// newEdition returns an edition of dir. whole returns the fleet directory to send to callers that ask for a whole copy.
 func newEdition(dir *Directory, self afloat.HostID, whole func() *Directory) *edition {
 	e := &edition{dir: dir, founded: dir.founded(), held: dir.HeldBy(self), tag: sync.OnceValue(dir.tag), outdated: make(chan struct{})}
 	e.encoded = sync.OnceValue(func() []byte {
@@ -68,7 +68,8 @@ func draftEdition(c Cluster, outline *Directory, self afloat.HostID) *edition {
 	return newEdition(cmp.Or(outline, &Directory{}), self, c.draft)
 }
 
-// followedBy returns the edition of dir that succeeds e, with its change index updated.
+// followedBy returns the edition (an adopted version of the directory) of dir that succeeds e, with its change index
+// updated.
 func (e *edition) followedBy(dir *Directory, self afloat.HostID) *edition {
 	next := newEdition(dir, self, func() *Directory { return dir })
 	next.index = e.index.following(e.dir, dir)
@@ -107,10 +108,11 @@ func (a *Agent) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	reply(w, json.RawMessage(data), nil)
 }
 
-// awaitEdition returns the edition to send for a request. With ?after=VERSION&incarnation=N, it waits for an edition
-// that is newer than that revision, and returns nil if none comes. With &recoveries=N or &ancestries=N, it also returns
-// the same revision once that has more than N of them. With &announced=N, it does so once the sum of the announcements
-// differs from N.
+// awaitEdition returns the version of the fleet directory to send for a request, which may be a long poll. With
+// ?after=VERSION&incarnation=N, it waits for a newer version than that, and returns nil if none comes. Some of the
+// directory's lists change within a version, so the caller may also say what it has of them. The wait then also ends
+// when there are more than &recoveries=N or &ancestries=N records, or when the sum over the hosts' announcements
+// differs from &announced=N.
 func (a *Agent) awaitEdition(r *http.Request) *edition {
 	e, query := a.edition.Load(), r.URL.Query()
 	version, err := strconv.ParseUint(query.Get("after"), 10, 64)

@@ -34,9 +34,9 @@ func (g Goal) or(other Goal) Goal {
 // mostHosts is the key in [Ends.Except] that stands for every host without an entry. No host has that id.
 const mostHosts afloat.HostID = 0
 
-// Ends records where the open rollout started and where it is going. It is written to the directory before the first
-// host is touched, and stays there until a commit closes the rollout or another rollout replaces it. A rollback, a
-// commit and a rerun all read it, so they need no arguments.
+// Ends records where the open rollout started and where it is going. It is written to the fleet directory before the
+// first host is touched, and stays there until a commit closes the rollout or another rollout replaces it. A rollback,
+// a commit and a rerun all read it, so they need no arguments.
 type Ends struct {
 	// From is where most hosts started. A host that joins during the rollout goes back there too.
 	From Goal `json:"from"`

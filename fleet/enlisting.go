@@ -14,8 +14,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Backups and retirements rely on the hosts' announcements to find the groups that the directory does not list. So
-// before a host gets a vote in such a group, it announces the group ("enlists"), and waits until a majority of the
+// Backups and retirements rely on the hosts' announcements to find the groups that the fleet directory does not list.
+// So before a host gets a vote in such a group, it announces the group ("enlists"), and waits until a majority of the
 // directory's hosts have the announcement. Any later command that reaches a quorum of the directory then learns of the
 // group. See journal/design/enlisting.md.
 
@@ -73,7 +73,8 @@ func (e *expectations) apply(held, announced []afloat.GroupID) []afloat.GroupID 
 	return ids
 }
 
-// enlist implements [afloat.Config.Enlist]. It has each of hosts announce a group that the directory does not list.
+// enlist implements [afloat.Config.Enlist]. It has each of hosts announce a group that the fleet directory does not
+// list.
 func (a *Agent) enlist(ctx context.Context, group afloat.GroupID, hosts []afloat.HostID) (isNew bool, err error) {
 	err = retry(ctx, forever, func() error {
 		dir := a.newest()
@@ -129,7 +130,7 @@ func (a *Agent) takeEnlistment(r *http.Request) (any, error) {
 	return "ok", a.expect(r.Context(), e.Group)
 }
 
-// expect announces a group for this host, and returns nil once a majority of the directory's hosts have the
+// expect announces a group for this host, and returns nil once a majority of the fleet directory's hosts have the
 // announcement.
 func (a *Agent) expect(ctx context.Context, group afloat.GroupID) error {
 	a.announcing.Lock()

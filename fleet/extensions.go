@@ -5,8 +5,8 @@ import (
 	"maps"
 )
 
-// Extensions holds fields that later builds add, by name. A build preserves these unchanged, whereas it drops any
-// other field that it does not know. Version 0.0.6 drops these too, so none may be set until the directory is at
+// Extensions holds fields that later builds add, by name. A build preserves these unchanged, whereas it drops any other
+// field that it does not know. Version 0.0.6 drops these too, so none may be set until the fleet directory is at
 // protocol level 3. A field that a build must not ignore needs a level of its own.
 type Extensions map[string]json.RawMessage
 

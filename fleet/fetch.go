@@ -10,7 +10,7 @@ import (
 	"sync"
 )
 
-// question is a request for a host's copy of the directory. The zero value asks for the whole copy, at once.
+// question is a request for a host's copy of the fleet directory. The zero value asks for the whole copy, at once.
 type question struct {
 	// query, unless it is "", makes the request a long poll: see [Agent.awaitEdition].
 	query string
@@ -37,8 +37,8 @@ func (q question) header() http.Header {
 	return h
 }
 
-// hear fetches one host's copy of the directory. If the host sends a delta that does not apply, it asks again for the
-// whole copy.
+// hear fetches one host's copy of the fleet directory. If the host sends a delta that does not apply, it asks again for
+// the whole copy.
 func (c *Client) hear(ctx context.Context, from Host, q question) answer {
 	heard, _ := c.request(ctx, from, q)
 	if errors.Is(heard.err, errChangesMisfit) {
@@ -95,9 +95,9 @@ func readCopy(resp *http.Response, base *Directory, cluster string) (*Directory,
 	return dir, dir.validateFor(cluster)
 }
 
-// hearAll fetches the directory from several hosts at once. They usually have the same copy, so it first asks each only
-// for its digest. A copy that is not in have is then fetched only from the first host that names it, as a delta from
-// have[0] if possible. A host that names a copy counts exactly as if it had sent it.
+// hearAll fetches the fleet directory from several hosts at once. They usually have the same copy, so it first asks
+// each only for its digest. A copy that is not in have is then fetched only from the first host that names it, as a
+// delta from have[0] if possible. A host that names a copy counts exactly as if it had sent it.
 func (c *Client) hearAll(ctx context.Context, hosts []Host, have ...*Directory) []answer {
 	var fetch question
 	if len(have) > 0 {
@@ -158,8 +158,8 @@ func (s *sharedCopies) named(tag string) (shared *sharedCopy, first bool) {
 	return s.byTag[tag], first
 }
 
-// settle publishes the directory that one host sent, or nil. It checks the digest first, so that one host cannot forge
-// the answers of the other hosts that named the tag.
+// settle publishes the fleet directory that one host sent, or nil. It checks the digest first, so that one host cannot
+// forge the answers of the other hosts that named the tag.
 func (s *sharedCopy) settle(dir *Directory, tag string) {
 	if dir != nil && dir.tag() == tag {
 		s.dir = dir

@@ -11,16 +11,17 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A peer can fail at any moment, so a restart is safe only if the survey that allowed it is recent. Much can delay the
-// restart after that survey: a slow host, a blocked terminal, the directory, the network or a drain. So the controller
-// acts only on a survey that has just begun. The restart order also carries the host's own clock reading from that
-// survey, so the host can refuse an order that was delayed anywhere, whatever other clocks say.
+// A peer can fail at any moment, so a restart is safe only if the survey (the hosts' collected reports) that allowed it
+// is recent. Much can delay the restart after that survey: a slow host, a blocked terminal, the fleet directory, the
+// network or a drain. So the controller acts only on a survey that has just begun. The restart order also carries the
+// host's own clock reading from that survey, so the host can refuse an order that was delayed anywhere, whatever other
+// clocks say.
 const (
 	// freshLook is the maximum age of the survey when the controller sends a restart order, or runs the restart
 	// command.
 	freshLook = 2 * time.Second
-	// freshOrder is the maximum age of the survey when the host carries out the order, after checking the claim and
-	// draining.
+	// freshOrder is the maximum age of the survey when the host carries out the order, after checking the claim (the
+	// fencing lock) and draining.
 	freshOrder = 2 * freshLook
 )
 
@@ -42,8 +43,8 @@ func (o order) checkFresh() error {
 	return nil
 }
 
-// lookAgain makes sure that a fresh survey shows the host to be safe to stop. It reuses the last survey if that is
-// still fresh, unless anyway is set.
+// lookAgain makes sure that a fresh survey shows the host to be safe to stop. It reuses the last survey (the hosts'
+// collected reports) if that is still fresh, unless anyway is set.
 func (j *hostJob) lookAgain(ctx context.Context, anyway bool) error {
 	if !anyway && !j.spared.stale(freshLook) {
 		return nil

@@ -24,8 +24,8 @@ const DefaultRepairAfter = 5 * time.Minute
 // they probably share a cause, such as a network switch, and will be back before their replicas could be copied.
 func mostRepaired(hosts int) int { return max(2, hosts/20) }
 
-// Healing is the state of automatic repair, as the directory's leader reports it. It is zero while every host with
-// replicas is reachable.
+// Healing is the state of automatic repair, as the fleet directory's leader reports it. It is zero while every host
+// with replicas is reachable.
 type Healing struct {
 	// HeldBack means that too many hosts are unreachable for a repair to be safe. Blocked means that a repair is due,
 	// and cannot be completed.
@@ -48,12 +48,14 @@ type healer struct {
 	// owed lists the hosts that received only part of their share. They no longer ask for a share, since they hold some
 	// replicas.
 	owed []afloat.HostID
-	// former is the last claim of an operator's controller, and stirred is when it was last seen to change.
+	// former is the last claim (the fencing lock) of an operator's controller, and stirred is when it was last seen to
+	// change.
 	former  *Claim
 	stirred time.Time
 }
 
-// heal runs automatic repair until the agent stops. It acts only while this host holds a replica of the directory.
+// heal runs automatic repair until the agent stops. It acts only while this host holds a replica of the fleet
+// directory.
 func (a *Agent) heal() {
 	h := &healer{Agent: a, after: cmp.Or(a.options.RepairAfter, DefaultRepairAfter)}
 	for h.after > 0 && sleep(a.ctx, min(max(h.after/10, 10*time.Millisecond), longPoll)) == nil {
@@ -65,7 +67,7 @@ func (a *Agent) heal() {
 	}
 }
 
-// look checks on the hosts that have not been heard from lately, and starts any due work if this host leads the
+// look checks on the hosts that have not been heard from lately, and starts any due work if this host leads the fleet
 // directory. The directory's followers check too, so that a new leader need not start the waiting time over.
 func (h *healer) look(dir *Directory) {
 	holders := sortedKeys(cellsOf(dir.all()))
@@ -117,7 +119,7 @@ func holdBack(down []afloat.HostID, holders int) error {
 	return nil
 }
 
-// watchClaim returns the claim as this host's replica has it.
+// watchClaim returns the claim (the fencing lock) as this host's replica has it.
 func (h *healer) watchClaim() Claim {
 	return h.noteClaim(cmp.Or(h.peekClaim(h.ctx), &Claim{}))
 }
@@ -238,8 +240,8 @@ func (h *healer) say(state Healing) {
 	}
 }
 
-// healingNotices returns the state of automatic repair as the directory's leader reports it. It also advises retiring
-// dead hosts that hold no replicas, which only an operator may do.
+// healingNotices returns the state of automatic repair as the fleet directory's leader reports it. It also advises
+// retiring dead hosts that hold no replicas, which only an operator may do.
 func (s *survey) healingNotices() (notices []string) {
 	for _, id := range sortedKeys(s.reports) {
 		if detail := s.reports[id].Healing.Detail; detail != "" {

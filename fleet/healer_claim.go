@@ -14,9 +14,9 @@ import (
 
 // The healer (automatic repair) only borrows the fencing lock. It waits for an operator's controller, yields to one
 // that starts, and afterwards restores the claim that the last one had left. It has only a host's certificate, which
-// may move replicas only under a healer's claim, and only if the host holds a replica of the directory.
+// may move replicas only under a healer's claim, and only if the host holds a replica of the fleet directory.
 
-// actionHeal is the action of a healer's claim.
+// actionHeal is the action of a healer's claim (the fencing lock).
 const actionHeal = "automatic repair"
 
 // automatic reports whether a claim is a healer's.
@@ -38,8 +38,8 @@ func (c *Claim) hasOnlyBeenHealedSince(earlier *Claim) bool {
 // healerName returns the prefix of the names of the controllers that a host runs.
 func healerName(host afloat.HostID) string { return fmt.Sprintf("host %d/", host) }
 
-// isHealer reports whether the caller is one of the directory's hosts, and driver is the name of one of that host's own
-// controllers.
+// isHealer reports whether the caller is one of the fleet directory's hosts, and driver is the name of one of that
+// host's own controllers.
 func (a *Agent) isHealer(caller certs.Identity, driver string) bool {
 	return caller.Role == certs.Host && a.newest().Own.Has(caller.Host) && strings.HasPrefix(driver, healerName(caller.Host))
 }
@@ -53,8 +53,8 @@ func (a *Agent) isHealersCommand(caller certs.Identity, cmd command) bool {
 // healersOrders are the orders that a healer may send, which are those that moving a replica needs.
 var healersOrders = []string{"group/change", "group/transfer"}
 
-// mayOrder authorizes an order. An operator may send any. A host must be a healer and name a claim, which
-// [Agent.fenced] then checks.
+// mayOrder authorizes an order. An operator may send any. A host must be a healer and name a claim (the fencing lock),
+// which [Agent.fenced] then checks.
 func (a *Agent) mayOrder(r *http.Request, o order) error {
 	caller, err := a.caller(r)
 	if err != nil || caller.Role == certs.Operator || o.Epoch != 0 && a.isHealer(caller, o.Driver) {

@@ -142,8 +142,8 @@ func (s *survey) remnantNotices() []string {
 	return []string{"stale replicas that a recovery has given up remain on " + listed("host", hosts) + "; `afloat repair` or `afloat group add-replica` refills them"}
 }
 
-// awaitsRecord reports whether r, which may be nil, is the survivor of a forced recovery that the directory has neither
-// recorded nor replaced.
+// awaitsRecord reports whether r, which may be nil, is the survivor of a forced recovery that the fleet directory has
+// neither recorded nor replaced.
 func (d *Directory) awaitsRecord(r *Replica) bool {
 	return r != nil && len(r.Voters) == 1 && d.lacksRecovery(r.Group, r.Incarnation)
 }

@@ -53,8 +53,8 @@ func (c *Client) Init(ctx context.Context, token ...string) (founded bool, err e
 	return true, c.awaitFleet(ctx, (*survey).founding)
 }
 
-// orderInit bootstraps the directory's group on hosts that a survey has found empty. A host that has restarted since
-// the survey refuses its order.
+// orderInit bootstraps the fleet directory's group on hosts that a survey (the hosts' collected reports) has found
+// empty. A host that has restarted since the survey refuses its order.
 func (c *Client) orderInit(ctx context.Context, s *survey, id afloat.ClusterID) error {
 	if err := c.orderJoin(ctx, s, id); err != nil {
 		return err
@@ -134,8 +134,8 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 		if r.Directory > 0 {
 			return 0, fmt.Errorf("host %d belongs to cluster %s already", id, r.Cluster)
 		}
-		// Before the directory is written, the only legitimate replica is one of the directory's group, on one of its
-		// initial members.
+		// Before the fleet directory is written, the only legitimate replica is one of the directory's group, on one of
+		// its initial members.
 		other := func(replica Replica) bool { return replica.Group != DirectoryGroup && replica.Kind != "" }
 		if n := r.Replicas.Total; n > 1 || (n == 1 && !s.dir.Own.Has(id)) || slices.ContainsFunc(slices.Concat(r.Led, r.Adrift), other) {
 			leaderless := slices.DeleteFunc(slices.Clone(r.Adrift), func(replica Replica) bool { return replica.Leader != 0 })
@@ -158,7 +158,8 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 	return begun, nil
 }
 
-// restored returns the hosts whose replica of the directory is as an import leaves it: stale, with entries, and without a leader.
+// restored returns the hosts whose replica of the fleet directory is as an import leaves it: stale, with entries, and
+// without a leader.
 func (s *survey) restored() []afloat.HostID {
 	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
 		r := s.adrift(id, DirectoryGroup)
@@ -220,8 +221,9 @@ func (a *Agent) joinNew(ctx context.Context, o order) error {
 
 func (a *Agent) initialize(ctx context.Context, o order) error { return a.foundDirectory(ctx, o, nil) }
 
-// foundDirectory bootstraps the directory's group. The first directory is restored, or the draft if restored is nil. It
-// checks that all hosts of its own cluster file are empty, since the operator's file may list only some of them.
+// foundDirectory bootstraps the fleet directory's group. The first directory is restored, or the draft if restored is
+// nil. It checks that all hosts of its own cluster file are empty, since the operator's file may list only some of
+// them.
 func (a *Agent) foundDirectory(ctx context.Context, o order, restored *Directory) error {
 	if a.newest().Version > 0 {
 		return nil

@@ -20,7 +20,7 @@ type Installation struct {
 	Folder string `json:"folder,omitempty"`
 }
 
-// ValidProgramName reports whether a name can pass through the supervisor's protocol and the directory.
+// ValidProgramName reports whether a name can pass through the supervisor's protocol and the fleet directory.
 func ValidProgramName(name string) bool { return name != "" && !strings.ContainsAny(name, ", \t\r\n") }
 
 // Programs returns the listed programs, whether or not their files exist, and then those in Folder, sorted by name.

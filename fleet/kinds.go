@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// kindsLevel is the protocol level from which the directory can record additional kinds, and read-only replicas.
+// kindsLevel is the protocol level from which the fleet directory can record additional kinds, and read-only replicas.
 const kindsLevel = 3
 
 // KindRange says that the groups from First to Last, both included, have a kind.
@@ -61,8 +61,8 @@ func (s *survey) checkOtherKind(kind string) error {
 	return s.checkKindsLevel("a second kind")
 }
 
-// checkKindsLevel refuses the feature what unless the directory's group is at kindsLevel. A replica of the directory on
-// version 0.0.6 (4e5f285d) would drop its fields.
+// checkKindsLevel refuses the feature what unless the fleet directory's group is at kindsLevel. A replica of the
+// directory on version 0.0.6 (4e5f285d) would drop its fields.
 func (s *survey) checkKindsLevel(what string) error {
 	switch lead := s.leads[DirectoryGroup]; {
 	case lead == nil:

@@ -21,7 +21,7 @@ import (
 // latecomerGap is how often a host checks whether it is a latecomer.
 const latecomerGap = time.Second
 
-// These orders bring a latecomer up to date.
+// These requests bring up to date a host that has missed a rollout (a latecomer).
 const (
 	orderRestart = "restart"
 	orderMigrate = "storage/migrate"
@@ -42,8 +42,8 @@ func (d *Directory) settledGoal(id afloat.HostID) Goal {
 	return Goal{}
 }
 
-// isLate reports whether a host is a latecomer. A host that runs a program which the directory has never recorded is
-// not, since an operator may be trying that program out.
+// isLate reports whether a host is a latecomer. A host that runs a program which the fleet directory has never recorded
+// is not, since an operator may be trying that program out.
 func (d *Directory) isLate(r *Report) bool {
 	goal := d.settledGoal(r.ID)
 	if goal == (Goal{}) || r.name() == goal.name() && settledOn(r.Storage, goal.Backend) && !d.leftBehind(r) && !d.keepsLeftMirror(r) {
@@ -56,12 +56,12 @@ func (d *Directory) isLate(r *Report) bool {
 	_, met := d.Releases[r.name()]
 	met = met || slices.ContainsFunc(ends, func(g Goal) bool { return g.name() == r.name() })
 	strays := r.name() != goal.name() || slices.ContainsFunc(ends, func(g Goal) bool { return g.Backend == r.Storage.Authority })
-	// A replica that has a leader may be a learner, which the directory does not list. Leaderless and stopped replicas
-	// are only leftovers from before the host's absence.
+	// A replica that has a leader may be a learner, which the fleet directory does not list. Leaderless and stopped
+	// replicas are only leftovers from before the host's absence.
 	return (met && (strays || d.keepsLeftMirror(r)) || d.leftBehind(r)) && r.Replicas.Total <= r.Replicas.Leaderless+r.Replicas.Stopped && !d.holders()[r.ID]
 }
 
-// keepsLeftMirror reports whether a host still has a mirror that the commit would have deleted.
+// keepsLeftMirror reports whether a host still has a mirror backend that the commit would have deleted.
 func (d *Directory) keepsLeftMirror(r *Report) bool {
 	return d.Rollout == nil && r.Storage.Stage != afloat.StorageDropping && d.leftBackend(cmp.Or(r.Storage.Mirror, r.Storage.Evicted))
 }

@@ -13,7 +13,7 @@ import (
 
 // A rebalance spreads load by having two hosts of a cell swap the leadership of a busy group and a quieter one. After a
 // swap, each host leads as many groups as before. So the code that evens out those counts has nothing to undo, and the
-// directory need not record loads. See journal/design/leaders-by-load.md.
+// fleet directory need not record loads. See journal/design/leaders-by-load.md.
 
 const (
 	// leastGain is the fraction by which the load of a cell's busiest host must drop for any leader in that cell to be

@@ -26,8 +26,8 @@ const joiningPrefix = "joining groups "
 // replicaSet is a set of replicas.
 type replicaSet map[replicaID]bool
 
-// joining returns the learners that moves have added, and that the directory does not place yet. It may be called on a
-// nil claim.
+// joining returns the learners that moves have added, and that the fleet directory does not place yet. It may be called
+// on a nil claim.
 func (c *Claim) joining() replicaSet {
 	joining := replicaSet{}
 	for host, phase := range cmp.Or(c, &Claim{}).Working {
@@ -69,7 +69,8 @@ func withJoining(working map[afloat.HostID]Phase, joining replicaSet) map[afloat
 	return all
 }
 
-// applicationLearners returns the learners that the application has added to the directory's groups, and the read-only replicas.
+// applicationLearners returns the learners that the application has added to the fleet directory's groups, and the
+// read-only replicas.
 func (s *survey) applicationLearners() replicaSet {
 	learners, joining := replicaSet{}, s.claim().joining()
 	for host, groups := range s.dir.ReadOnly {
@@ -96,8 +97,8 @@ func (s *survey) takers() func(afloat.HostID) bool {
 	return func(id afloat.HostID) bool { return s.fit(id) && (len(withLearners[id]) == 0 || cells[id] != 0) }
 }
 
-// surplus returns the members of a group that the directory does not place there, and that a move would remove. Those
-// are all such voters, the learners that earlier moves added, and the learners on the hosts in leaving.
+// surplus returns the members of a group that the fleet directory does not place there, and that a move would remove.
+// Those are all such voters, the learners that earlier moves added, and the learners on the hosts in leaving.
 func (s *survey) surplus(lead *Replica, placed Placement, leaving []afloat.HostID) []afloat.HostID {
 	learners := except(lead.Learners, placed.Hosts...)
 	if len(learners) > 0 {
@@ -188,7 +189,7 @@ func (d *driver) dropLearnersBut(ctx context.Context, st *afloat.GroupStatus, ke
 }
 
 // forgetLearners drops the record of the learners in groups whose moves are finished. The next heartbeat writes that to
-// the claim.
+// the claim (the fencing lock).
 func (d *driver) forgetLearners(groups []Placement) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -8,10 +8,10 @@ import (
 )
 
 // A replica that was removed while its host was away learns of its removal from the members that it knows. If those
-// have all left too, only the directory can say which hosts to ask. The group itself still gives the answer, so an old
-// or wrong copy of the directory deletes nothing.
+// have all left too, only the fleet directory can say which hosts to ask. The group itself still gives the answer, so
+// an old or wrong copy of the directory deletes nothing.
 
-// leftoverGap is how often a host looks for leaderless replicas that the directory no longer places on it.
+// leftoverGap is how often a host looks for leaderless replicas that the fleet directory no longer places on it.
 const leftoverGap = 2 * time.Second
 
 func (a *Agent) shedLeftovers() {

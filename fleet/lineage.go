@@ -17,7 +17,7 @@ import (
 // rollout is open. A replica that has received no snapshot since then is "original". A host that starts during a
 // rollout has no such evidence, and so has no original replica.
 
-// While these reads of the directory follow one another, the pause between them doubles from leastLineagePause to
+// While these reads of the fleet directory follow one another, the pause between them doubles from leastLineagePause to
 // mostLineagePause.
 const leastLineagePause, mostLineagePause = 5 * time.Millisecond, 5 * time.Second
 

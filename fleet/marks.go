@@ -27,11 +27,11 @@ type markBatch struct {
 	err    error
 }
 
-// proposeMarks marks groups as bootstrapped in the directory, in one command with the marks that other hosts send
+// proposeMarks marks groups as bootstrapped in the fleet directory, in one command with the marks that other hosts send
 // meanwhile.
 func (a *Agent) proposeMarks(ctx context.Context, groups []afloat.GroupID) (head, error) {
-	// One unknown group makes the directory refuse a whole command, so keep such a request out of the other hosts'
-	// batch.
+	// One unknown group makes the fleet directory refuse a whole command, so keep such a request out of the other
+	// hosts' batch.
 	dir := a.newest()
 	if slices.ContainsFunc(groups, func(g afloat.GroupID) bool { return dir.slot(g) == nil }) {
 		return a.propose(ctx, command{Op: opFounded, Groups: groups})

@@ -21,8 +21,8 @@ type order struct {
 	// Boot, unless 0, limits the order to one start of the host ([Report.Boot]). A migration order is the exception:
 	// any start accepts it, but only the named start counts it as requested since the host started.
 	Boot uint64 `json:"boot,string,omitzero"`
-	// Looked, unless 0, is the host's [Report.Clock] in the survey that allowed a restart. The host uses it to refuse a
-	// stale order.
+	// Looked, unless 0, is the host's [Report.Clock] in the survey (the hosts' collected reports) that allowed a
+	// restart. The host uses it to refuse a stale order.
 	Looked time.Duration `json:"looked_ns,omitzero"`
 
 	ClusterID afloat.ClusterID `json:"cluster_id,omitzero"`
@@ -169,8 +169,8 @@ func (a *Agent) fenced(act action) action {
 	}
 }
 
-// head reads the directory's head linearizably, and brings this host's copy of the directory up to that version. The
-// returned claim omits the controller's progress.
+// head reads the fleet directory's head linearizably, and brings this host's copy of the directory up to that version.
+// The returned claim omits the controller's progress.
 func (a *Agent) head(ctx context.Context) (head, error) {
 	h, err := a.client.askDirectory(ctx, "/v1/directory/head?brief", nil)
 	if err == nil {
@@ -202,8 +202,8 @@ func (a *Agent) alone(act action) action {
 func (a *Agent) newest() *Directory { return cmp.Or(a.offered.Load(), &Directory{}) }
 
 // stillOpen refuses an order to return to a release or backend that a commit has ruled out. A controller's order has
-// just read the directory, in fenced. For an operator's order, stillOpen tries briefly to read it, and continues if
-// that fails. This is safe because the store's floor, not this check, keeps an old release from opening the store.
+// just read the fleet directory, in fenced. For an operator's order, stillOpen tries briefly to read it, and continues
+// if that fails. This is safe because the store's floor, not this check, keeps an old release from opening the store.
 func (a *Agent) stillOpen(ctx context.Context, o order) error {
 	if o.Epoch == 0 {
 		ctx, cancel := context.WithTimeout(ctx, a.client.timeout)

@@ -31,7 +31,7 @@ type Origin struct {
 	Runs map[afloat.Incarnation]uint64 `json:"runs,omitempty"`
 }
 
-// isOffRecord reports whether a replica is the survivor of a forced recovery that the directory never recorded.
+// isOffRecord reports whether a replica is the survivor of a forced recovery that the fleet directory never recorded.
 func (d *Directory) isOffRecord(st *afloat.GroupStatus) bool {
 	return len(st.Members) == 1 && st.Incarnation.Epoch() != 0 && !slices.Contains(d.Recoveries[st.Group], st.Incarnation)
 }
@@ -55,8 +55,8 @@ func (d *Directory) originOf(st *afloat.GroupStatus, noted *Origin) Origin {
 	return origin
 }
 
-// presumedOrigin infers a survivor's origin from its seat, which has the position of its first snapshot. That position
-// is one index and one term past the end of its old log.
+// presumedOrigin infers a survivor's origin from its seat (the log's record of which store is the member's), which has
+// the position of its first snapshot. That position is one index and one term past the end of its old log.
 func presumedOrigin(st *afloat.GroupStatus) Origin {
 	seat := st.Members[0].Seat
 	return Origin{Last: backend.Position{Index: max(seat.Index, 1) - 1, Term: max(seat.Term, 1) - 1}}
@@ -93,7 +93,7 @@ func (a *Agent) noteOrigin(ctx context.Context, group afloat.GroupID, next afloa
 	return a.host.Storage().SaveNote(originNote(group), data)
 }
 
-// publish receives each version of the directory from this host's own replica. It does not block. After a forced
+// publish receives each version of the fleet directory from this host's own replica. It does not block. After a forced
 // recovery on this host, it leaves the version for offerChecked.
 func (a *Agent) publish(dir *Directory) {
 	if !a.rebuiltDirectory.Load() {
@@ -127,7 +127,8 @@ type candidate struct {
 // history returns the incarnation of the log by which the candidate is ranked.
 func (c *candidate) history() afloat.Incarnation { return cmp.Or(c.origin.From, c.status.Incarnation) }
 
-// doubt is 1 for a replica on probation, and otherwise 0, so that a trusted state is preferred among equal logs.
+// doubt is 1 for a replica whose state has not yet been verified against the others (it is on probation), and otherwise
+// 0, so that a trusted state is preferred among equal logs.
 func (c *candidate) doubt() int {
 	if c.status.OnProbation {
 		return 1
@@ -172,8 +173,8 @@ func (d *Directory) compareLogs(a, b *candidate) int {
 }
 
 // rank returns the non-empty replicas of a group as candidates for a forced recovery, the best first. Among equal logs
-// it prefers the survivor of the latest recovery, then a replica that is not on probation, and then a host that the
-// directory places.
+// it prefers the survivor of the latest recovery, then a replica that is not on probation (with a state that is not yet
+// verified), and then a host that the fleet directory places.
 func (s *survey) rank(p Placement, views map[afloat.HostID]afloat.GroupStatus) ([]*candidate, error) {
 	var ranked []*candidate
 	for _, id := range slices.Concat(slices.Sorted(slices.Values(p.Hosts)), except(sortedKeys(views), p.Hosts...)) {

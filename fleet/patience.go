@@ -31,7 +31,8 @@ func (d *driver) briefOrder(ctx context.Context, id afloat.HostID, what string) 
 	return d.order(ctx, id, what, order{holder: d.holder})
 }
 
-// lapses maps each group that is failing a check to the time since which it has failed in every survey.
+// lapses maps each group that is failing a check to the time since which it has failed in every survey (the hosts'
+// collected reports).
 type lapses map[afloat.GroupID]time.Time
 
 // overdue runs check on each group, and updates l. It returns the check's error for the groups that have been failing

@@ -38,12 +38,13 @@ type hostProbation struct {
 	// has seen that rollout rolled back.
 	touched  atomic.Bool
 	wentBack bool
-	// kinds names the application's kinds, without the directory's.
+	// kinds names the application's kinds, without the fleet directory's.
 	kinds []string
 	// startedBlind means that the host started without a directory, as after a restore of the whole fleet. The host
 	// routes no clients until it has a directory, so it is safe to begin the probation only then.
 	startedBlind bool
-	// since is the revision of the directory at which the probation began. An older revision cannot end the probation.
+	// since is the revision of the fleet directory at which the probation began. An older revision cannot end the
+	// probation.
 	since revision
 	// record is the stored record for this build, or zero if there is none. The lock is held while the record is saved.
 	longLock
@@ -56,8 +57,8 @@ func (e *Ends) isNewBuild(id afloat.HostID, identity string) bool {
 	return e != nil && e.start(id).build() != "" && e.start(id).build() != identity
 }
 
-// beginProbation decides, before the host starts, whether it is on probation. dir may be nil. During a rollback an
-// existing probation continues, but no new one begins.
+// beginProbation decides, before the host starts, whether it is on probation (with a state that is not yet verified).
+// dir may be nil. During a rollback an existing probation continues, but no new one begins.
 func (a *Agent) beginProbation(dir *Directory) {
 	c, p := &a.config, &a.probation
 	a.identity, c.DistrustFiles = c.Release.Identity(), true

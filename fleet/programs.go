@@ -91,7 +91,7 @@ func (s *survey) allRun(g Goal) bool {
 	return true
 }
 
-// programs returns the programs that the directory has recorded with both name and identity, in sorted order.
+// programs returns the programs that the fleet directory has recorded with both name and identity, in sorted order.
 func (d *Directory) programs() (known []Goal) {
 	for _, key := range sortedKeys(d.Releases) {
 		if g := (Goal{Release: key}); g.build() != "" {
@@ -140,7 +140,7 @@ func (d *Directory) recall(r *Report, programs []Goal) string {
 	return ""
 }
 
-// recallNames fills in, from the directory, the program names of the hosts that report none. Hosts for which the
+// recallNames fills in, from the fleet directory, the program names of the hosts that report none. Hosts for which the
 // directory has no name get otherwise, unless that is "".
 func (s *survey) recallNames(otherwise string) *survey {
 	programs := s.dir.programs()
@@ -196,7 +196,7 @@ func (r *Report) strayed(goal Goal) error {
 
 // recognise checks that j.report, the first report after a restart, shows the goal's program. before is the last report
 // before the restart, or nil. If the restart reveals the name of a program whose hosts report none, it records that
-// name in the directory.
+// name in the fleet directory.
 func (j *hostJob) recognise(ctx context.Context, before *Report, goal Goal) error {
 	r := j.report
 	if r.name() == goal.name() || r.Program != "" || r.Failed != "" || before == nil || !isBuild(r.identity(), goal.build()) || !j.obeyed(before, r) {

@@ -12,10 +12,10 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A read-only replica is a learner that the directory records. It is recorded before it is added, and deleted before
-// its record is removed, so a controller never mistakes it for another kind of learner. Moves treat it like one of the
-// application's learners (learners.go), except that it is never promoted, even if the operator names its host. See
-// journal/design/read-only-replicas.md.
+// A read-only replica is a learner that the fleet directory records. It is recorded before it is added, and deleted
+// before its record is removed, so a controller never mistakes it for another kind of learner. Moves treat it like one
+// of the application's learners (learners.go), except that it is never promoted, even if the operator names its host.
+// See journal/design/read-only-replicas.md.
 
 // maxReadOnly is how many read-only replicas a group may have. Its leader sends every write to each.
 const maxReadOnly = 4

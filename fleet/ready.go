@@ -39,7 +39,8 @@ func (a *Agent) Ready(ctx context.Context) error {
 	}
 }
 
-// ready fails unless the host is in the directory, knows a leader for each of its application groups, and can be counted on.
+// ready fails unless the host is in the fleet directory, knows a leader for each of its application groups, and can be
+// counted on.
 func (a *Agent) ready() error {
 	ctx, cancel := context.WithTimeout(a.ctx, callTimeout) // not the probe's context, which may expire before a silent peer's timeout
 	defer cancel()

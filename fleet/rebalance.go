@@ -13,7 +13,8 @@ import (
 // another cell.
 const maxReplicas = 15
 
-// Rebalance says what a rebalance changes besides where groups are. A field that is zero stays as the directory has it.
+// Rebalance says what a rebalance changes besides where groups are. A field that is zero stays as the fleet directory
+// has it.
 type Rebalance struct {
 	Policy
 	// Replicas is how many every group is to have.

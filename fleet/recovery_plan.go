@@ -86,9 +86,9 @@ func (r *Recovery) keep(c *candidate) {
 	r.Undoes = r.survey.dir.gaveUp(r.Group, c.history())
 }
 
-// keepCopy chooses the host on which the directory's group is recreated from the newest cached copy. It prefers a host
-// with an accepted store, and then one of the directory's own hosts. A host on an empty folder cannot be used, since it
-// joins its cluster only once the directory has a quorum.
+// keepCopy chooses the host on which the fleet directory's group is recreated from the newest cached copy. It prefers a
+// host with an accepted store, and then one of the directory's own hosts. A host on an empty folder cannot be used,
+// since it joins its cluster only once the directory has a quorum.
 func (r *Recovery) keepCopy() {
 	s := r.survey
 	hosts := slices.DeleteFunc(slices.Concat(s.dir.Own.Hosts, s.dir.hostIDs()), func(id afloat.HostID) bool {
@@ -100,8 +100,8 @@ func (r *Recovery) keepCopy() {
 }
 
 // sortHosts divides the hosts that hold a replica, or may hold one, into Others, Lost and LeftOut, and fills in Accept.
-// best is the survivor, or nil. After an interrupted move, the survivor's log has other members than the directory
-// places, and the claim may record a learner that the log lacks.
+// best is the survivor, or nil. After an interrupted move, the survivor's log has other members than the fleet
+// directory places, and the claim (the fencing lock) may record a learner that the log lacks.
 func (r *Recovery) sortHosts(p Placement, best *candidate) {
 	s, origin := r.survey, Origin{}
 	if best != nil {
@@ -145,14 +145,15 @@ func (r *Recovery) sortHosts(p Placement, best *candidate) {
 }
 
 // awaitsRefill reports whether a host holds a voter's stale backup from before the incarnation history, because that
-// recovery was interrupted before it refilled the host. A learner counts only in the directory's group, where it was
-// about to become a voter. In another group it may be the application's.
+// recovery was interrupted before it refilled the host. A learner counts only in the fleet directory's group, where it
+// was about to become a voter. In another group it may be the application's.
 func awaitsRefill(id afloat.HostID, st *afloat.GroupStatus, history afloat.Incarnation) bool {
 	return st.Standing == standingStale && (st.Group == DirectoryGroup || history.Replaces(st.Incarnation) && slices.Contains(briefly(st).Voters, id))
 }
 
 // checkUnheard refuses if an already rebuilt survivor has recently heard from hosts of another history that do not
-// answer the survey. It replaces the survivor's own check for a leader, since a rebuilt survivor has no peers to ask.
+// answer the survey (the hosts' collected reports). It replaces the survivor's own check for a leader, since a rebuilt
+// survivor has no peers to ask.
 func (r *Recovery) checkUnheard(best *candidate) error {
 	if best == nil || !best.offRecord {
 		return nil
@@ -218,7 +219,7 @@ func (r *Recovery) checkNoMajority(ranked []*candidate, best *candidate) error {
 	return nil
 }
 
-// holders returns the hosts that answer, and that the directory places a group on or that report a replica of it.
+// holders returns the hosts that answer, and that the fleet directory places a group on or that report a replica of it.
 func (s *survey) holders(p Placement) []afloat.HostID {
 	lead := s.leads[p.Group]
 	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {

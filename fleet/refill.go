@@ -103,8 +103,8 @@ func (a *Agent) obeySetAside(ctx context.Context, o order) error {
 	return a.withhold(ctx, false, o.Group) // The disputed state is gone.
 }
 
-// A rollback needs no refill step. As soon as the old build starts, it refills every replica that the new build has
-// quarantined.
+// A rollback needs no step of its own to rebuild replicas. As soon as the old build starts, every replica whose state
+// the new build has quarantined gets its state again from a peer.
 
 // setAsideBeforeGoingBack runs before a host is restarted in a rollback. It compares the host's replicas with those of
 // the old build, where any are left, and quarantines the ones that have diverged.

@@ -86,7 +86,7 @@ func regression(before, after *survey, ends *Ends) error {
 
 // periods is a run's state for detecting regressions.
 type periods struct {
-	// start is the survey with which the present period began, or nil.
+	// start is the survey (the hosts' collected reports) with which the present period began, or nil.
 	start *survey
 	// lastWasWorse means that the previous period showed a regression.
 	lastWasWorse bool

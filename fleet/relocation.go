@@ -14,7 +14,8 @@ type Relocation struct {
 	// Placements are the groups that change, as they will be. Copies counts their new replicas.
 	Placements []Placement `json:"placements"`
 	Copies     int         `json:"copies"`
-	// Removals are the replicas that are deleted though the directory does not place them, such as those that an unfinished move has left, by host.
+	// Removals are the replicas that are deleted though the fleet directory does not place them, such as those that an
+	// unfinished move has left, by host.
 	Removals map[afloat.HostID][]afloat.GroupID `json:"removals,omitempty"`
 	// Narrowed are the groups that will be spread over the zones worse than they are now.
 	Narrowed []afloat.GroupID `json:"narrowed,omitempty"`

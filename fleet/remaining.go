@@ -49,8 +49,8 @@ func (s *survey) cutFrom(id afloat.HostID, hosts []afloat.HostID) []afloat.HostI
 	return slices.DeleteFunc(slices.Clone(hosts), func(other afloat.HostID) bool { return !s.isCut(id, other) })
 }
 
-// guarded returns the groups that a rollout must keep serving. Those are all groups that the directory lists, and the
-// application's own groups that have a leader and at least three voters.
+// guarded returns the groups that a rollout must keep serving. Those are all groups that the fleet directory lists, and
+// the application's own groups that have a leader and at least three voters.
 func (s *survey) guarded() []Placement {
 	return append(s.groups(), slices.DeleteFunc(s.unlistedWithLeaders(), func(p Placement) bool { return len(p.Hosts) < 3 })...)
 }

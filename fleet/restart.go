@@ -62,8 +62,8 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	return fmt.Errorf("%w; it is back on %s, and its log should say why", err, former.name())
 }
 
-// tryPeers orders the host's peers to test their disks and links. The results appear in the survey that follows the
-// drain.
+// tryPeers orders the host's peers to test their disks and links. The results appear in the survey (the hosts'
+// collected reports) that follows the drain.
 func (j *hostJob) tryPeers(ctx context.Context) error {
 	return retry(ctx, j.patience, func() error {
 		untried := j.probePeers(ctx, j.spared.probesFor(j.id))

@@ -186,8 +186,8 @@ func (c *Client) Restore(ctx context.Context, saved *archive.Backup, progress fu
 	return c.awaitFleet(ctx, (*survey).founding)
 }
 
-// beginRestore verifies the backup, puts the empty hosts on its program and backend, and bootstraps the directory's
-// group.
+// beginRestore verifies the backup, puts the empty hosts on its program and backend, and bootstraps the fleet
+// directory's group.
 func (c *Client) beginRestore(ctx context.Context, saved *archive.Backup) error {
 	if err := saved.Check(ctx); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
@@ -245,8 +245,8 @@ func (r *restoreRun) restoreAll(ctx context.Context, hosts []Report) error {
 	if err != nil || !dir.Restoring() {
 		return err
 	}
-	// Vouch for the hosts that have rebooted, or a sole voter would wait forever. That is safe because the directory's
-	// quorum has just confirmed that no group has served, so no disk can lack a write.
+	// Vouch for the hosts that have rebooted, or a sole voter would wait forever. That is safe because the fleet
+	// directory's quorum has just confirmed that no group has served, so no disk can lack a write.
 	fanOut(len(hosts), func(i int) {
 		if hosts[i].Replicas.Unproven > 0 {
 			_ = r.Vouch(ctx, hosts[i].ID) // It fails for replicas that are still being filled. Any other failure shows below.
@@ -256,7 +256,7 @@ func (r *restoreRun) restoreAll(ctx context.Context, hosts []Report) error {
 	for _, h := range dir.Hosts {
 		r.uploads[h.ID] = semaphore.NewWeighted(uploadUnits)
 	}
-	// The directory has its voters already, and lacks only the committed level.
+	// The fleet directory has its voters already, and lacks only the committed level.
 	if err := r.addVoters(ctx, restoreRequest{afloat.GroupBackup{Group: DirectoryGroup}, dir.Own.Hosts}); err != nil {
 		return err
 	}

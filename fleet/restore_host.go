@@ -25,7 +25,7 @@ type restoreRequest struct {
 // restoreHeader is the HTTP header that carries the restoreRequest when the body is the group's backup.
 const restoreHeader = "Afloat-Restore"
 
-// restoreOrder orders the first host to bootstrap the directory's group with a restored directory.
+// restoreOrder orders the first host to bootstrap the fleet directory's group with a restored directory.
 type restoreOrder struct {
 	Boot      uint64     `json:"boot,string"`
 	Directory *Directory `json:"directory"`
@@ -83,8 +83,8 @@ func (s steadyReader) Read(p []byte) (int, error) {
 	return s.r.Read(p)
 }
 
-// restoring returns the directory if a linearizable read shows that a restore is in progress, which means that no group
-// has served yet.
+// restoring returns the fleet directory if a linearizable read shows that a restore is in progress, which means that no
+// group has served yet.
 func (a *Agent) restoring(ctx context.Context) (*Directory, error) {
 	dir, err := a.currentDirectory(ctx)
 	if err == nil && !dir.Restoring() {

@@ -8,8 +8,8 @@ import (
 )
 
 // Versions order the directories of one log, but cannot be compared between two logs. So every directory also names its
-// cluster and the incarnation of the directory's group. A copy replaces another only if it is later in the same log, or
-// comes from a later forced recovery.
+// cluster and the incarnation of the fleet directory's group. A copy replaces another only if it is later in the same
+// log, or comes from a later forced recovery.
 
 // revision says which log a directory came from, and where in that log. The zero value is before all others.
 type revision struct {
@@ -18,7 +18,7 @@ type revision struct {
 	version     uint64
 }
 
-// revision returns the directory's revision, or the zero revision if d is nil.
+// revision returns the fleet directory's revision, or the zero revision if d is nil.
 func (d *Directory) revision() revision {
 	if d == nil {
 		return revision{}

@@ -21,8 +21,8 @@ import (
 //
 // A rival that is in the record, but has no replica, stops nothing, since no host has shown a write of it.
 
-// Ancestry records which earlier recoveries a forced recovery knew of, so that two recoveries that knew nothing of
-// each other can be detected. It spreads between the hosts' copies of the directory.
+// Ancestry records which earlier recoveries a forced recovery knew of, so that two recoveries that knew nothing of each
+// other can be detected. It spreads between the hosts' copies of the fleet directory.
 type Ancestry struct {
 	Made afloat.Incarnation `json:"made,string"`
 	// Name is drawn at random, so an incarnation that has two ancestries was given out twice.
@@ -99,10 +99,10 @@ func (d *Directory) withAncestryOf(group afloat.GroupID, made afloat.Incarnation
 	return d.withAncestries(own)
 }
 
-// spreadAncestry sends a recovery's ancestry to the survivor and the directory's hosts. It runs before the recovery is
-// recorded, so that no host learns of the recovery without its ancestry. The directory's log cannot hold ancestries,
-// since a replica on version 0.0.6 would drop the field, and so diverge. Only the survivor must get it, and passes it
-// on to any host of the directory that lacks it.
+// spreadAncestry sends a recovery's ancestry to the survivor and the fleet directory's hosts. It runs before the
+// recovery is recorded, so that no host learns of the recovery without its ancestry. The directory's log cannot hold
+// ancestries, since a replica on version 0.0.6 would drop the field, and so diverge. Only the survivor must get it, and
+// passes it on to any host of the directory that lacks it.
 func (d *driver) spreadAncestry(ctx context.Context, plan Recovery, made afloat.Incarnation) error {
 	dir := d.learn(d.known.Load().withAncestryOf(plan.Group, made, plan.shown()))
 	others := slices.DeleteFunc(except(dir.Own.Hosts, plan.Survivor), func(id afloat.HostID) bool { return plan.survey.reports[id] == nil })
@@ -215,7 +215,7 @@ func (s *survey) leaderlessRecovered() map[afloat.GroupID]map[afloat.HostID]aflo
 }
 
 // gatherVetoes fetches the hosts' records of recoveries if a veto may have stopped a group. The survey's copy may lack
-// the veto, since adding one creates no new version of the directory.
+// the veto, since adding one creates no new version of the fleet directory.
 func (s *survey) gatherVetoes(ctx context.Context, c *Client) {
 	hosts := map[afloat.HostID]bool{}
 	for _, histories := range s.leaderlessRecovered() {

@@ -9,11 +9,11 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// This file is the failure detector for automatic repair. Every host long-polls the directory's hosts in turn, for as
-// long as it runs. So each of those knows which hosts are alive without sending any message, and contacts only the
-// hosts that have fallen silent.
+// This file is the failure detector for automatic repair. Every host long-polls the fleet directory's hosts in turn,
+// for as long as it runs. So each of those knows which hosts are alive without sending any message, and contacts only
+// the hosts that have fallen silent.
 
-// rollCall is what one of the directory's hosts knows about which hosts are alive. It is safe for concurrent use.
+// rollCall is what one of the fleet directory's hosts knows about which hosts are alive. It is safe for concurrent use.
 type rollCall struct {
 	mu    sync.Mutex
 	hosts map[afloat.HostID]*presence

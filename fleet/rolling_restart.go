@@ -70,7 +70,7 @@ func (r *roller) restartAll(ctx context.Context, plan Plan) error {
 	return r.recordRestart(ctx, nil)
 }
 
-// recordRestart writes a rolling restart to the directory, or clears it if r is nil.
+// recordRestart writes a rolling restart to the fleet directory, or clears it if r is nil.
 func (d *driver) recordRestart(ctx context.Context, r *RollingRestart) error {
 	for dir := d.known.Load(); !r.equal(dir.Restart); {
 		_, err := d.submit(ctx, command{Op: opRestart, holder: d.holder, Version: dir.Version, Restart: r})

@@ -17,8 +17,8 @@ import (
 // build, and then either ends the probation or halts the rollout.
 
 const (
-	// Without a soak, the canary stays on probation until it has applied canaryEntries entries, or for canaryTime. A
-	// canary that has applied no command passes at once.
+	// Without a soak, the canary stays on probation (with a state that is not yet verified) until it has applied
+	// canaryEntries entries, or for canaryTime. A canary that has applied no command passes at once.
 	canaryEntries = 1000
 	canaryTime    = 2 * time.Second
 
@@ -104,8 +104,8 @@ func (j *hostJob) compareAndHalt(ctx context.Context) (entries uint64, err error
 }
 
 // applicationGroups returns the host's application groups that have at least three members, which a comparison needs to
-// decide which replica is right. For a group that the directory does not list, the returned placement has only this
-// host.
+// decide which replica is right. For a group that the fleet directory does not list, the returned placement has only
+// this host.
 func (j *hostJob) applicationGroups(s *survey) []Placement {
 	groups := slices.Clone(j.held)
 	for _, group := range s.dir.ReadOnly[j.id] {

@@ -12,7 +12,7 @@ import (
 // zones. So the spread of groups over zones is always computed from their current voters, and never assumed from how
 // they were placed. See journal/design/spread-over-zones.md.
 
-// Spread says how well the groups, the directory's too, are spread over the zones.
+// Spread says how well the groups, the fleet directory's too, are spread over the zones.
 type Spread struct {
 	// Zones counts those of the fleet's hosts, whether they are up or not.
 	Zones int `json:"zones"`
@@ -127,7 +127,7 @@ func (s *survey) widen(groups []Placement, doubts map[afloat.GroupID]string, tak
 		if !z.isNarrow(p.Hosts) || doubts[p.Group] != "" || s.whole([]Placement{p}) != nil || s.misplaced(p) || slices.ContainsFunc(p.Hosts, deaf) {
 			continue
 		}
-		// The leader stays, so the healer does not move itself out of the directory.
+		// The leader stays, so the healer does not move itself out of the fleet directory.
 		if next := heirs.widen(p, s.leads[p.Group].Leader); len(s.toAcceptForMoves(next)) == 0 {
 			widened[i] = next
 		}

@@ -13,7 +13,7 @@ import (
 // group only when the operator names it. But it retires a host only after every unlisted group has shown that the host
 // is not a member.
 
-// unlistedGroups returns the groups that hosts hold and the directory lacks, each with the hosts that report it.
+// unlistedGroups returns the groups that hosts hold and the fleet directory lacks, each with the hosts that report it.
 func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {
 	holders := map[afloat.GroupID][]afloat.HostID{}
 	for _, host := range sortedKeys(s.reports) {
@@ -260,7 +260,7 @@ func (a *Agent) forgetUnlisted(ctx context.Context, o order) error {
 	})
 }
 
-// unlistedPlacement returns the voters of a group that the directory lacks.
+// unlistedPlacement returns the voters of a group that the fleet directory lacks.
 func (d *driver) unlistedPlacement(ctx context.Context, group afloat.GroupID) (p Placement, err error) {
 	err = d.insist(ctx, d.patience, func() error {
 		s, err := d.surveyPatiently(ctx)
@@ -278,7 +278,7 @@ func (d *driver) unlistedPlacement(ctx context.Context, group afloat.GroupID) (p
 	return p, err
 }
 
-// moveUnlisted changes the members of an unlisted group, like [driver.moveBatch], but records no placement in the
+// moveUnlisted changes the members of an unlisted group, like [driver.moveBatch], but records no placement in the fleet
 // directory.
 func (d *driver) moveUnlisted(ctx context.Context, from, to Placement) error {
 	way := newHeadway()

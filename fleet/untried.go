@@ -79,8 +79,8 @@ func (c *Client) tryLinks(ctx context.Context, s *survey) (u untried) {
 	return u
 }
 
-// checkLinks asks one host to test its links to peers, and its route to the directory if withRoute is set. If it does
-// not answer, none of them has passed.
+// checkLinks asks one host to test its links to peers, and its route to the fleet directory if withRoute is set. If it
+// does not answer, none of them has passed.
 func (c *Client) checkLinks(ctx context.Context, h Host, peers []afloat.HostID, withRoute bool) (check linkCheck) {
 	query := url.Values{}
 	for _, peer := range peers {
@@ -126,8 +126,8 @@ func (a *Agent) serveLinks(r *http.Request) (any, error) {
 	return check, nil
 }
 
-// reachesDirectory reports whether the host has recently read the directory linearizably, as it must before it obeys a
-// controller's order.
+// reachesDirectory reports whether the host has recently read the fleet directory linearizably, as it must before it
+// obeys a controller's order.
 func (a *Agent) reachesDirectory(ctx context.Context) bool {
 	if read := a.readDirectory.Load(); read != nil && time.Since(*read) < lately {
 		return true

@@ -13,8 +13,8 @@ import (
 // it, so no rollout or commit waits for it. When it returns, it upgrades itself to match the fleet (latecomer.go). See
 // journal/design/dead-hosts-in-rollouts.md.
 
-// holders returns the hosts that, according to the directory, hold a voter, a read-only replica, or a replica of a
-// pending or unlisted group.
+// holders returns the hosts that, according to the fleet directory, hold a voter, a read-only replica, or a replica of
+// a pending or unlisted group.
 func (d *Directory) holders() map[afloat.HostID]bool {
 	holders := map[afloat.HostID]bool{}
 	for _, p := range slices.Concat(d.all(), d.Pending) {
@@ -29,7 +29,8 @@ func (d *Directory) holders() map[afloat.HostID]bool {
 	return holders
 }
 
-// vacant returns the hosts that do not answer, and that neither the directory nor any leader has as a member of a group. The survey must have asked every host.
+// vacant returns the hosts that do not answer, and that neither the fleet directory nor any leader has as a member of a
+// group. The survey (the hosts' collected reports) must have asked every host.
 func (s *survey) vacant() []afloat.HostID {
 	if len(s.down) == 0 || !s.dir.founded() {
 		return nil
@@ -54,8 +55,8 @@ func (s *survey) problemsForRollouts() []string {
 }
 
 // hastyWithVacant returns a function that gives a survey's timeout for each host. A machine without power never
-// replies, and a command surveys the fleet many times. So a host that missed the last survey, and holds no replica,
-// gets only the short timeout that status uses. dir may be nil.
+// replies, and a command surveys the fleet many times. So a host that missed the last survey (the hosts' collected
+// reports), and holds no replica, gets only the short timeout that status uses. dir may be nil.
 func (c *Client) hastyWithVacant(dir *Directory, timeout time.Duration) func(afloat.HostID) time.Duration {
 	holders := sync.OnceValue(dir.holders)
 	return func(id afloat.HostID) time.Duration {

@@ -101,8 +101,8 @@ func (s *survey) toAcceptInstead() []afloat.HostID {
 	return fresh
 }
 
-// vouchingAdvice gives the single command that restores the quorum of every group, including the directory, that lacks
-// it only because of unproven disks.
+// vouchingAdvice gives the single command that restores the quorum of every group, including the fleet directory, that
+// lacks it only because of unproven disks.
 func (s *survey) vouchingAdvice(sum GroupSummary) string {
 	if fresh := s.toAcceptInstead(); len(fresh) > 0 {
 		return "let the new stores answer, which needs no vouching: " + acceptAdvice(fresh)

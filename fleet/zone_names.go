@@ -9,7 +9,8 @@ import (
 
 // A typo in a zone's name creates an extra zone, and groups may then get a majority of their voters in one real zone.
 // So a name that is only another spelling of an existing zone is refused: in a cluster file, at a join, and when a host
-// changes its zone. The directory's state machine does not check this, since all builds must accept the same commands.
+// changes its zone. The fleet directory's state machine does not check this, since all builds must accept the same
+// commands.
 
 // foldZone normalizes a zone's name, so that different spellings compare equal. It keeps only the letters, in lower
 // case, the digits, and the boundaries between numbers.
@@ -83,7 +84,7 @@ func (a *Agent) checkOwnZone(dir *Directory) error {
 	return nil
 }
 
-// zoneNameNotices reports a misspelled zone that an earlier build has let into the directory.
+// zoneNameNotices reports a misspelled zone that an earlier build has let into the fleet directory.
 func (s *survey) zoneNameNotices() []string {
 	if _, err := checkZoneNames(s.dir.Hosts); err != nil {
 		return []string{err.Error() + ", and restart that host"}

@@ -18,8 +18,8 @@ type cuts struct {
 	client atomic.Pointer[Client]
 }
 
-// Begin starts a cut. Group 1 assigns its number and is the first to capture its state, so no group's capture is older
-// than this call.
+// Begin starts a consistent cut. Group 1 assigns its number and is the first to capture its state, so no group's
+// capture is older than this call.
 func (c *cuts) Begin(ctx context.Context) (uint64, error) {
 	return state.Passed(c.write(ctx, 1, newCut, 0))
 }
@@ -31,7 +31,7 @@ func (c *cuts) Pass(ctx context.Context, group afloat.GroupID, cut uint64) error
 	return err
 }
 
-// Release drops a group's capture of a cut. Without this call, the group drops it after a day.
+// Release drops a group's capture of a consistent cut. Without this call, the group drops it after a day.
 func (c *cuts) Release(ctx context.Context, group afloat.GroupID, cut uint64) error {
 	_, err := state.Outcome(c.write(ctx, group, state.Release, cut))
 	return err

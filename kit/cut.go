@@ -16,7 +16,8 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// ErrCutLost means that a group no longer has its state at a cut, as when all of its replicas have restarted. Begin again with a new cut.
+// ErrCutLost means that a group no longer has its state at a consistent cut, as when all of its replicas have
+// restarted. Begin again with a new cut.
 var ErrCutLost = errors.New("the cut is lost")
 
 // releaseTime is how long [Cut.Close] tries for.
@@ -29,8 +30,8 @@ type Cut struct {
 	client *Client
 	slots  route.Map
 	number uint64
-	// layout has each group's state of slot moves at the cut. holders has, for each slot, the group that holds its rows
-	// at the cut.
+	// layout has each group's state of slot moves at the consistent cut. holders has, for each slot, the group that
+	// holds its rows at the cut.
 	layout  move.Layout
 	holders [route.Slots]afloat.GroupID
 }
@@ -63,8 +64,8 @@ func (c *Client) Cut(ctx context.Context) (*Cut, error) {
 	return cut, nil
 }
 
-// groupsAtCut lets [move.Operator.Survey] see the groups as they are at a cut. Its State has the group capture the cut
-// first, and then reads from that capture.
+// groupsAtCut lets [move.Operator.Survey] see the groups as they are at a consistent cut. Its State has the group
+// capture the cut first, and then reads from that capture.
 type groupsAtCut struct {
 	movingGroups
 	cut *Cut
@@ -77,9 +78,9 @@ func (g groupsAtCut) State(ctx context.Context, group afloat.GroupID) ([]byte, e
 	return state.Outcome(g.cut.read(ctx, group, state.MovesAt(g.cut.slots, g.cut.number)))
 }
 
-// findHolders fills in c.holders. A slot is normally held by its owner. In the middle of a move, the giver may have
-// given a slot up before the taker owns it. The taker's sealed copy then has all of the slot's rows, because a cut that
-// includes a step of a move also includes the steps that caused it.
+// findHolders fills in c.holders. A slot is normally held by its owner. In the middle of a move, the giving group may
+// have given a slot up before the receiving group owns it. The receiving group's sealed copy then has all of the slot's
+// rows, because a consistent cut that includes a step of a move also includes the steps that caused it.
 func (c *Cut) findHolders() error {
 	for group, s := range c.layout {
 		held := s.Owned
@@ -104,12 +105,12 @@ func (c *Cut) findHolders() error {
 	return nil
 }
 
-// Close releases the cut on the hosts. If that fails, they release it after a day.
+// Close releases the consistent cut on the hosts. If that fails, they release it after a day.
 func (c *Cut) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTime)
 	defer cancel()
-	// A group that was added since the cut may have captured it too. All groups are called concurrently, so that one
-	// that is down does not keep the others from releasing the cut.
+	// A group that was added since the consistent cut may have captured it too. All groups are called concurrently, so
+	// that one that is down does not keep the others from releasing the cut.
 	all, _ := c.client.groups.Groups(ctx)
 	all = slices.AppendSeq(all, maps.Keys(c.layout))
 	slices.Sort(all)
@@ -134,7 +135,7 @@ func (c *Cut) read(ctx context.Context, group afloat.GroupID, query []byte) ([]b
 }
 
 // pages reads a paged query from all groups concurrently, and calls visit with one page at a time. It leaves out the
-// items of slots that the group does not hold at the cut.
+// items of slots that the group does not hold at the consistent cut.
 func (c *Cut) pages(ctx context.Context, query func(cursor []byte) []byte, visit func([]state.Item) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	pages := make(chan []state.Item)
@@ -167,7 +168,8 @@ func (c *Cut) pages(ctx context.Context, query func(cursor []byte) []byte, visit
 	return readErr
 }
 
-// decodeItem decodes a value or a message that was read at a cut. It ignores fields that this build's T lacks.
+// decodeItem decodes a value or a message that was read at a consistent cut. It ignores fields that this build's T
+// lacks.
 func (c *codec[T]) decodeItem(item state.Item) (T, error) {
 	value, err := c.unmarshal(clientDecoder, state.Untraced(item.Payload))
 	if err != nil {
@@ -176,9 +178,10 @@ func (c *codec[T]) decodeItem(item state.Item) (T, error) {
 	return value, err
 }
 
-// Scan calls visit with every value that the table has at a cut, under any key, until visit fails. The calls come one
-// at a time, on the caller's goroutine. Keys come in no particular order, and each key's ids in ascending order. Scan
-// retries through elections and restarts, and fails with [ErrCutLost] if no replica of some group has the cut.
+// Scan calls visit with every value that the table has at a consistent cut, under any key, until visit fails. The calls
+// come one at a time, on the caller's goroutine. Keys come in no particular order, and each key's ids in ascending
+// order. Scan retries through elections and restarts, and fails with [ErrCutLost] if no replica of some group has the
+// cut.
 func (t *Table[V]) Scan(ctx context.Context, cut *Cut, visit func(key, id string, value V) error) error {
 	query := func(cursor []byte) []byte { return state.ValuesAt(cut.slots, cut.number, t.name, cursor) }
 	return cut.pages(ctx, query, func(page []state.Item) error {
@@ -195,7 +198,7 @@ func (t *Table[V]) Scan(ctx context.Context, cut *Cut, visit func(key, id string
 	})
 }
 
-// Scan calls visit with the value of every key that has one at a cut, as [Table.Scan] does.
+// Scan calls visit with the value of every key that has one at a consistent cut, as [Table.Scan] does.
 func (x *Value[V]) Scan(ctx context.Context, cut *Cut, visit func(key string, value V) error) error {
 	return x.table.Scan(ctx, cut, func(key, _ string, value V) error { return visit(key, value) })
 }
@@ -204,8 +207,8 @@ func (x *Value[V]) Scan(ctx context.Context, cut *Cut, visit func(key string, va
 // messages in one query.
 const gatheredMessages, gatheredBytes = 64 << 10, 16 << 20
 
-// InFlight calls visit with every message of this kind that was sent but had not arrived at a cut, in no particular
-// order. It otherwise behaves like [Table.Scan].
+// InFlight calls visit with every message of this kind that was sent but had not arrived at a consistent cut, in no
+// particular order. It otherwise behaves like [Table.Scan].
 func (m *Message[M]) InFlight(ctx context.Context, cut *Cut, visit func(to string, message M) error) error {
 	var gathered []state.Item
 	bytes := 0
@@ -236,8 +239,8 @@ func (m *Message[M]) InFlight(ctx context.Context, cut *Cut, visit func(to strin
 	return flush()
 }
 
-// notArrived returns those of the messages that their receivers had not run at the cut. A message that has run stays in
-// its sender's outbox until the sender hears of that.
+// notArrived returns those of the messages that their receivers had not run at the consistent cut. A message that has
+// run stays in its sender's outbox until the sender hears of that.
 func (c *Cut) notArrived(ctx context.Context, messages []state.Item) (inFlight []state.Item, _ error) {
 	byReceiver := map[afloat.GroupID][]state.Item{}
 	for _, message := range messages {

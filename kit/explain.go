@@ -41,7 +41,7 @@ type explainer struct {
 	migrationSteps map[afloat.StateMachine]int
 }
 
-// rehearsedSteps is how many steps of the next level's migrations a fork takes, one after each live entry.
+// rehearsedSteps is how many steps of the next feature level's migrations a fork takes, one after each live entry.
 const rehearsedSteps = 16
 
 // explained returns a kind that can take part in rehearsals.
@@ -62,8 +62,8 @@ func (s *Service) explained(kind afloat.Kind, db *state.DB) afloat.Kind {
 	return kind
 }
 
-// migrationStep returns the entry, if any, with which a fork at the next level takes one migration step after a live
-// entry. The fork must make up these entries, because no host writes one before the rollout is committed.
+// migrationStep returns the entry, if any, with which a fork at the next feature level takes one migration step after a
+// live entry. The fork must make up these entries, because no host writes one before the rollout is committed.
 func (e *explainer) migrationStep(sm afloat.StateMachine, after *afloat.Command) []*afloat.Command {
 	next := e.migrationsUpTo(after.Level)[len(e.migrationsUpTo(min(e.narrator.LiveLevel(), after.Level))):]
 	if len(next) == 0 || e.migrationSteps[sm] == rehearsedSteps {

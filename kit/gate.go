@@ -18,7 +18,7 @@ import (
 type gate struct {
 	// groups is nil until the host has started.
 	groups atomic.Pointer[route.Client]
-	// begun is the number of a cut that is known to have begun in group 1.
+	// begun is the number of a consistent cut that is known to have begun in group 1.
 	begun atomic.Uint64
 }
 
@@ -47,8 +47,8 @@ func (g *gate) permit(ctx context.Context, caller certs.Identity, write *afloat.
 	case p.Use == state.Following && p.Consumer != caller.Name && !strings.HasPrefix(p.Consumer, caller.Name+"/"):
 		return fmt.Errorf("%w: the certificate of %s may follow only as %q, or under a name that begins %q", fleet.ErrDenied, caller, caller.Name, caller.Name+"/")
 	case p.Passes > g.begun.Load():
-		// Only a cut that has begun may be captured. A group that captured a future cut now would give an old state to
-		// the backup that later gets that number.
+		// Only a consistent cut that has begun may be captured. A group that captured a future cut now would give an
+		// old state to the backup that later gets that number.
 		last, err := state.Number(groups.Read(ctx, 1, state.LastCut(slots)))
 		if g.begun.Store(last); err == nil && p.Passes > last {
 			err = fmt.Errorf("%w: cut %d has not begun", fleet.ErrDenied, p.Passes)

@@ -36,8 +36,8 @@ func NewSwitch(s *Service, name string, level uint16) *Switch {
 	return w
 }
 
-// On reports whether the switch is on for a handler's key. That is the same on every replica, and throughout one handler.
-// In the rehearsal of the level that brings the switch, it is on for every key.
+// On reports whether the switch is on for a handler's key. That is the same on every replica, and throughout one
+// handler. In the rehearsal of the feature level that brings the switch, it is on for every key.
 func (w *Switch) On(v View) bool {
 	if tx, writes := v.(*Tx); writes && tx.Level() < w.level {
 		return false

@@ -155,7 +155,7 @@ func (m *machine) apply(cmd afloat.Command) []byte {
 	case op == command.IncrBy && n == 2:
 		return m.incrBy(args[0], args[1])
 	case op == command.MSet && cmd.Level < LevelMSet:
-		// The group's level decides, not this release's, so that all replicas agree.
+		// The group's feature level decides, not this release's, so that all replicas agree.
 		return replyFeature
 	case op == command.MSet && n%2 == 0:
 		return m.setAll(args)

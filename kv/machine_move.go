@@ -12,13 +12,14 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// This file connects the machine to package move. A slot's keys move as rows, and the group's table of request ids
-// moves as the baggage. A group that has taken part in no move does not know which slots are its own, and serves any
-// key. That is safe because no server sends it another group's keys.
+// This file lets package move transfer the machine's hash slots between groups. A slot's keys move one by one, as rows,
+// and the group's table of request ids is sent along with them (the baggage). A group that has taken part in no move
+// does not know which slots are its own, and serves any key. That is safe because no server sends it another group's
+// keys.
 
 // The table is sorted by key and not by slot, so a scan or a sweep must look at all keys. One call looks at no more
-// than walkKeys, and one sweep deletes no more than sweepKeys. These limits decide what an entry does, so they are part
-// of the format.
+// than walkKeys, and one sweep deletes no more than sweepKeys. These limits affect the result of applying an entry, so
+// every build must use the same values.
 const walkKeys, sweepKeys = 16384, 2048
 
 // replyMoving begins the result of a command for a slot that the group does not serve. The group's encoded [move.State]
@@ -169,8 +170,8 @@ func (s store) Sweep(slots route.Range, cursor []byte) ([]byte, error) {
 
 func (s store) Pack(route.Range) ([]byte, error) { return s.requests.Export(), nil }
 
-// Unpack imports the giver's request ids. It ignores baggage that cannot be read, which no correct mover sends, because
-// an error would stop every replica.
+// Unpack imports the request ids of the group from which slots are moving here. It ignores data that it cannot decode,
+// which no correct sender produces, because an error would stop every replica.
 func (s store) Unpack(_ afloat.GroupID, baggage []byte) error {
 	s.base, _ = s.requests.Import(baggage)
 	return nil

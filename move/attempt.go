@@ -14,7 +14,7 @@ import (
 
 const (
 	// patience is the timeout for writing one entry. frozenPatience is the timeout for the steps during which the slots
-	// are frozen. If those take longer, the attempt fails, and the giver serves the slots again.
+	// are frozen. If those take longer, the attempt fails, and the giving group serves the slots again.
 	patience, frozenPatience = 10 * time.Second, time.Second
 	// catchUpBytes is the size of a page of changed rows. It is larger than a page of scanned rows, so that the copy
 	// catches up with the writes.
@@ -61,7 +61,7 @@ func (w *writer) write(ctx context.Context, group afloat.GroupID, e entry) (a an
 	return a, fmt.Errorf("group %d: %w", group, err)
 }
 
-// attempt is one try at carrying out a move, by the host that leads the giver. protocol.go lists its steps.
+// attempt is one try at carrying out a move, by the host that leads the giving group. protocol.go lists its steps.
 type attempt struct {
 	writer
 	replica *Replica
@@ -116,8 +116,8 @@ func (a *attempt) run(ctx context.Context, undoFor error) error {
 	return err
 }
 
-// copyAndSeal copies the slots to the taker, freezes them, and sends the last changes. It returns nil once the taker's
-// copy is sealed, which means complete.
+// copyAndSeal copies the slots to the receiving group, freezes them, and sends the last changes. It returns nil once
+// the receiving group's copy is sealed, which means complete.
 func (a *attempt) copyAndSeal(ctx context.Context) error {
 	if err := a.toTaker(ctx, entry{Step: open, Slots: a.out.Slots}); errors.Is(err, errBusy) {
 		a.dropAbandonedCopy(ctx, a.out.To)
@@ -172,8 +172,8 @@ func (a *attempt) awaitClaim(ctx context.Context) error {
 }
 
 // copy sends the slots' rows, and then the changes that the tap has collected, until few are left. Pages take effect in
-// order, and a row that changes after the tap was opened is sent again after that change. So the taker ends up with
-// each row's latest value.
+// order, and a row that changes after the tap was opened is sent again after that change. So the receiving group ends
+// up with each row's latest value.
 func (a *attempt) copy(ctx context.Context, t *tap) error {
 	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
 		rows, next, err := a.replica.store.Scan(a.out.Slots, cursor)

@@ -14,7 +14,7 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// ErrUndone means that a move has failed so often that it was abandoned, and its giver has kept the slots.
+// ErrUndone means that a move has failed so often that it was abandoned, and its giving group has kept the slots.
 var ErrUndone = errors.New("the move was undone")
 
 const (
@@ -123,8 +123,8 @@ func (m Move) String() string {
 	return fmt.Sprintf("slots %d-%d from group %d to group %d", m.Slots.First, m.Slots.Last, m.From, m.To)
 }
 
-// Do asks for a move, and returns once it has ended, with the time for which the slots were frozen if that is known.
-// A giver that is busy with another move finishes that first.
+// Do asks for a move, and returns once it has ended, with the time for which the slots were frozen if that is known. A
+// giving group that is busy with another move finishes that first.
 func (o Operator) Do(ctx context.Context, m Move) (frozen time.Duration, err error) {
 	if frozen, err = o.do(ctx, m); err != nil {
 		return 0, fmt.Errorf("move %v: %w", m, err)

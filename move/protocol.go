@@ -178,7 +178,7 @@ func (s *State) claim() {
 	}
 }
 
-// advance takes the giver's latest attempt to its next phase.
+// advance takes the giving group's latest attempt to its next phase.
 func (s *State) advance(e *entry) verdict {
 	out := &s.Out
 	switch undecided := out.Phase == Copying || out.Phase == Frozen; {
@@ -222,8 +222,8 @@ func (s *State) discard(slots ...route.Range) {
 	s.Trash = slices.Concat(s.Trash, slots)
 }
 
-// hear records, in a taker, that the giver's attempts up to the entry's may not be opened any more. If the taker has a
-// copy from such an attempt, it drops that copy.
+// hear records, in a receiving group, that the giving group's attempts up to the entry's may not be opened any more. If
+// the receiving group has a copy from such an attempt, it drops that copy.
 func (s *State) hear(e *entry) {
 	if s.In.From == e.Peer && s.In.Attempt <= e.Attempt {
 		if s.In.Pages > 0 {
@@ -248,8 +248,8 @@ func (s *State) open(e *entry) verdict {
 	case e.Attempt <= s.Heard[e.Peer] || !e.Slots.Valid() || slices.ContainsFunc(s.Owned, e.Slots.Overlaps):
 		return refused
 	}
-	// The taker must first be rid of all rows of these slots, whether from an earlier attempt or from a time when it
-	// owned them.
+	// The receiving group must first be rid of all rows of these slots, whether from an earlier attempt or from a time
+	// when it owned them.
 	if s.hear(e); s.In.From != 0 || slices.ContainsFunc(s.Trash, e.Slots.Overlaps) || s.Out.Phase != Idle && s.Out.Slots.Overlaps(e.Slots) {
 		return busy
 	}
@@ -273,8 +273,8 @@ func (s *State) page(e *entry, store Store) (verdict, error) {
 	return taken, store.Unpack(s.In.From, e.Baggage)
 }
 
-// hasLost reports whether this taker has lost, in a forced recovery, its copy for the entry's attempt. The caller must
-// know that the attempt was committed.
+// hasLost reports whether this receiving group has lost, in a forced recovery, its copy for the entry's attempt. The
+// caller must know that the attempt was committed.
 func (s *State) hasLost(e *entry) bool {
 	return s.isTaking(e) && !s.In.Sealed || s.Heard[e.Peer] < e.Attempt
 }

@@ -73,9 +73,9 @@ func (s *State) learn(self afloat.GroupID, known route.Moves) {
 	s.Closed, s.Moves = route.Union(s.Closed, s.unheardOf(self, known)), s.Moves.Merge(known)
 }
 
-// orphans returns the slots that have moved to this group, although it has no trace of the move. That happens only if a
-// forced recovery has lost the move. Otherwise the group would have a sealed copy of the slots, or a record of the
-// move.
+// orphans returns the slots that have moved to this group, although it has no trace of the move. That happens only if
+// the group was recovered by force from a replica that lacked the move. Otherwise it would have a finished (sealed)
+// copy of the slots, or a record of the move.
 func (s *State) orphans(self afloat.GroupID, known route.Moves) []route.Range {
 	slots := route.Minus(s.unheardOf(self, known), s.Owned)
 	if s.In.Sealed {
@@ -132,8 +132,8 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 	return taken
 }
 
-// reclaim undoes a committed move whose taker has lost its copy. That is possible because the giver keeps all of the
-// rows until the finish step.
+// reclaim undoes a committed move whose receiving group has lost its copy. That is possible because the giving group
+// keeps all of the rows until the finish step.
 func (s *State) reclaim(self afloat.GroupID, e *entry) verdict {
 	if s.Out.Phase != Given || s.Attempt != e.Attempt || s.Outrun {
 		return refused
@@ -186,8 +186,8 @@ func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time)
 	return before, a.State, err
 }
 
-// hasWholeCopy reports whether a taker's sealed copy is current: it belongs to the giver's latest attempt, that attempt
-// was committed, and the slots have not moved since.
+// hasWholeCopy reports whether a receiving group's sealed copy is current: it belongs to the giving group's latest
+// attempt, that attempt was committed, and the slots have not moved since.
 func (l Layout) hasWholeCopy(self afloat.GroupID) bool {
 	in := l[self].In
 	giver, slots := l[in.From], []route.Range{in.Slots}
@@ -226,7 +226,7 @@ func (w *writer) agree(ctx context.Context, o Operator, groups []afloat.GroupID)
 }
 
 // houseOrphans gives each slot that no group in the layout holds to the group that the slot's last move names. It
-// leaves out slots whose giver has not finished the move, since that giver will resolve them itself.
+// leaves out slots whose giving group has not finished the move, since that giving group will resolve them itself.
 func (w *writer) houseOrphans(ctx context.Context, o Operator, layout Layout) error {
 	known := layout.moves()
 	for group, s := range layout {
@@ -304,8 +304,9 @@ func (w *writer) dropAbandonedCopy(ctx context.Context, taker afloat.GroupID) {
 	}
 }
 
-// decideGiving makes sure that a giver's current attempt cannot commit, unless it already has. If it has committed and
-// the taker has lost its copy, the giver takes the slots back, unless they have moved on since.
+// decideGiving makes sure that a giving group's current attempt cannot commit, unless it already has. If it has
+// committed and the receiving group has lost its copy, the giving group takes the slots back, unless they have moved on
+// since.
 func (w *writer) decideGiving(ctx context.Context, group afloat.GroupID, known route.Moves) error {
 	a, err := w.write(ctx, group, entry{Step: claim})
 	giver := a.State

@@ -52,7 +52,7 @@ type State struct {
 	// of from each other group.
 	Attempt uint64                    `cbor:",omitempty"`
 	Heard   map[afloat.GroupID]uint64 `cbor:",omitempty"`
-	// Last is how the last move in which the group was the giver has ended.
+	// Last is how the last move in which the group was the giving group has ended.
 	Last Ending `cbor:",omitzero"`
 
 	// Trash are slots that the group does not own, but still has rows of. Swept is the cursor up to which the rows of
@@ -75,7 +75,7 @@ type State struct {
 	Floor uint64 `cbor:",omitempty"`
 }
 
-// Phase is how far a move has come, as its giver sees it.
+// Phase is how far a move has come, as its giving group sees it.
 type Phase uint8
 
 // The phases. The numbers are stored.
@@ -87,20 +87,20 @@ const (
 	Undone        // The giver keeps them, and the taker may not know that yet.
 )
 
-// Giving is a move, as its giver sees it.
+// Giving is a move, as its giving group sees it.
 type Giving struct {
 	Phase Phase
 	Slots route.Range
 	To    afloat.GroupID
 }
 
-// Taking is one attempt at a move, as its taker sees it. From is 0 if there is none.
+// Taking is one attempt at a move, as its receiving group sees it. From is 0 if there is none.
 type Taking struct {
 	From    afloat.GroupID
 	Slots   route.Range
 	Attempt uint64
-	// Pages counts the pages of rows that the taker has stored. Sealed means that it has stored the last one, so its
-	// copy is complete.
+	// Pages counts the pages of rows that the receiving group has stored. Sealed means that it has stored the last one,
+	// so its copy is complete.
 	Pages  uint64
 	Sealed bool
 }
@@ -110,7 +110,7 @@ type Ending struct {
 	// Frozen is how long nobody served the slots, by the mover's clock. It is 0 if the mover that finished the move was
 	// not the one that froze them.
 	Frozen time.Duration `cbor:",omitempty"`
-	// Undone, unless it is empty, says why the giver has kept the slots.
+	// Undone, unless it is empty, says why the giving group has kept the slots.
 	Undone string `cbor:",omitempty"`
 }
 

@@ -39,7 +39,7 @@ type pass struct {
 	*driver
 	session uint64
 	// forks has the forks that are still running, by group. after has, for each group, the index after which entries
-	// run at the next level.
+	// run at the next feature level.
 	forks map[afloat.GroupID][]standing
 	after map[afloat.GroupID]uint64
 }
@@ -178,7 +178,8 @@ func (p *pass) count(group afloat.GroupID, forks []standing) {
 	if len(forks) < 2 || forks[0].Applied != forks[1].Applied || forks[0].Ended+forks[1].Ended != "" {
 		return
 	}
-	// A difference that the forks also have at the live level is not caused by the next level, and so is no fault.
+	// A difference that the forks also have at the live level is not caused by the next feature level, and so is no
+	// fault.
 	a, b := forks[0], forks[1]
 	disagree := func(rule, what string) {
 		p.findings.AddFault(status.Fault{Sort: status.Disagreed, Rule: rule, Group: group, Detail: fmt.Sprintf(

@@ -63,8 +63,8 @@ type Fleet struct {
 	Waiting func(since time.Time, what error)
 }
 
-// Run carries out a rehearsal. A failure of the next level is in the report: see [Report.Err]. An error from Run means
-// that the rehearsal could not be carried out, and may be tried again.
+// Run carries out a rehearsal. A failure of the next feature level is in the report: see [Report.Err]. An error from
+// Run means that the rehearsal could not be carried out, and may be tried again.
 func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 	if !(o.Share >= 0 && o.Share <= 1) || o.For < 0 || o.MaxBytes < 0 {
 		return Report{}, fmt.Errorf("a rehearsal needs a share of 0 to 100%%, and a time and a bound that are not negative: %w", afloat.ErrInvalid)

@@ -15,7 +15,8 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// ErrFailed means that a fork has panicked, failed, hung, broken an invariant or disagreed with another at the next level.
+// ErrFailed means that a fork has panicked, failed, hung, broken an invariant or disagreed with another at the next
+// feature level.
 var ErrFailed = errors.New("the next level has failed its rehearsal")
 
 // Raise is the raise of a kind from one application level to another.
@@ -38,7 +39,8 @@ type Report struct {
 	// Rules are the application's rules that have run, and Unseen the declared ones that have not.
 	Rules  []status.Rule `json:"rules"`
 	Unseen []string      `json:"unseen"`
-	// Faults fail the rehearsal. A result or an effect that differs does not, since a new level is meant to change something.
+	// Faults fail the rehearsal. A result or an effect that differs does not, since a new feature level is meant to
+	// change something.
 	Faults []status.Fault `json:"faults"`
 }
 

@@ -265,7 +265,7 @@ func (s *session) run(r *round) (Reply, error) {
 }
 
 // advance runs a span of entries through the control process at the live level, and then through the trial process at
-// the next level.
+// the next feature level.
 func (s *session) advance(f *forked, span span, last bool, deadline time.Time) {
 	batch := fork.Batch{After: span.After, Entries: f.tail.Take(span.UpTo)}
 	batch.Entries = slices.DeleteFunc(batch.Entries, func(e backend.Entry) bool { return e.Index <= f.Applied })

@@ -72,7 +72,7 @@ type candidate struct {
 	Leads   bool   `json:"leads,omitempty"`
 }
 
-// start names the groups to fork, each with the level to try.
+// start names the groups to fork, each with the feature level to try.
 type start struct {
 	Groups   []candidate `json:"groups"`
 	MaxBytes int64       `json:"max_bytes"`
@@ -84,8 +84,8 @@ type round struct {
 	Last  bool                    `json:"last,omitempty"`
 }
 
-// span asks a fork to run up to the entry UpTo. Entries after After run at the next level. All forks of a group get the
-// same span, so that they can be compared.
+// span asks a fork to run up to the entry UpTo. Entries after After run at the next feature level. All forks of a group
+// get the same span, so that they can be compared.
 type span struct {
 	After uint64 `json:"after"`
 	UpTo  uint64 `json:"up_to"`

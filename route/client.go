@@ -32,7 +32,7 @@ const (
 type Client struct {
 	admin *fleet.Client
 	calls *dispatch.Dispatcher[op, afloat.Result]
-	// agent is nil in a process that is not a host. Such a client keeps its own copy of the directory.
+	// agent is nil in a process that is not a host. Such a client keeps its own copy of the fleet directory.
 	agent      *fleet.Agent
 	directory  atomic.Pointer[fleet.Directory]
 	refreshing atomic.Bool
@@ -79,7 +79,8 @@ func (c *Client) Map(ctx context.Context) (Map, error) {
 // Groups is [Client.GroupsOf] for the kind that the fleet was bootstrapped with.
 func (c *Client) Groups(ctx context.Context) ([]afloat.GroupID, error) { return c.GroupsOf(ctx, "") }
 
-// GroupsOf returns the groups of a kind, in order. It may lack those that were added a moment ago, or since the directory last answered.
+// GroupsOf returns the groups of a kind, in order. It may lack those that were added a moment ago, or since the fleet
+// directory last answered.
 func (c *Client) GroupsOf(ctx context.Context, kind string) (groups []afloat.GroupID, err error) {
 	if c.agent == nil {
 		brief, cancel := context.WithTimeout(ctx, refreshTime)

@@ -35,8 +35,8 @@ type op struct {
 type way struct {
 	*dispatch.Group[op, afloat.Result]
 	wayID
-	// laid is the directory and zone from which the members and the favourite were last computed. It changes only while
-	// mu is held.
+	// laid is the fleet directory and zone from which the members and the favourite were last computed. It changes only
+	// while mu is held.
 	laid atomic.Pointer[layout]
 	mu   sync.Mutex
 	// relaying means that a goroutine has been started to update laid.
@@ -133,7 +133,8 @@ func (protocol) Probe(near *op, _ bool) op {
 
 func (protocol) Closed() error { return nil }
 
-// Doubt reads the directory again in the background, since a group may have moved. A host's agent does that by itself.
+// Doubt reads the fleet directory again in the background, since a group may have moved. A host's agent does that by
+// itself.
 func (p protocol) Doubt() {
 	if p.agent != nil || p.refreshing.Swap(true) {
 		return

@@ -186,7 +186,7 @@ func (c *Client) permitted(ctx context.Context, caller certs.Identity, call *cal
 	return permit(ctx, caller, call.Write, call.Query)
 }
 
-// answer runs a call on this host. It refuses calls to the directory's group, which has its own rules for who may
+// answer runs a call on this host. It refuses calls to the fleet directory's group, which has its own rules for who may
 // write. admit may be nil.
 func (c *Client) answer(ctx context.Context, call *call, admit func([]byte) error) (a answer) {
 	var err error

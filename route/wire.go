@@ -37,8 +37,8 @@ type wire struct {
 	shares      sync.Map // afloat.GroupID to *semaphore.Weighted
 }
 
-// wireTo returns the wire to a host, and creates it on first use. Wires are kept for good, since the directory never
-// changes a host's address.
+// wireTo returns the wire to a host, and creates it on first use. Wires are kept for good, since the fleet directory
+// never changes a host's address.
 func (c *Client) wireTo(dir *fleet.Directory, id afloat.HostID) *wire {
 	found, ok := c.wires.Load(id)
 	if !ok {

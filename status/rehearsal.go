@@ -6,7 +6,7 @@ import "github.com/afloat-raft/afloat/backend"
 // live commands on copies of the groups, both at the live application level and at the next.
 type Rule struct {
 	Name string `json:"name"`
-	// Runs counts how often the rule ran at the next level.
+	// Runs counts how often the rule ran at the next feature level.
 	Runs int `json:"runs"`
 	// OtherResults counts the runs that gave another answer than at the live level.
 	// OtherEffects counts those that stored, sent or published something else, or that only one of the levels had.
@@ -42,7 +42,7 @@ type Fault struct {
 // FaultSort says how a rehearsal's copy of a group, called a fork, has failed.
 type FaultSort string
 
-// These are the sorts of fault.
+// These are the sorts of fault that a trial of the next feature level (a rehearsal) can find.
 const (
 	Panicked        FaultSort = "panic"
 	Failed          FaultSort = "error"

@@ -181,7 +181,7 @@ func checkIdentity(r *rig) error {
 	return errors.Join(err, r.reopen(h.recovered))
 }
 
-// unchanged runs f, and fails if that changed any of the instance's files.
+// unchanged runs f, and fails if that changed any of the backend instance's files.
 func (r *rig) unchanged(f func() error) error {
 	before, err := r.files()
 	if err = errors.Join(err, f()); err != nil {

@@ -27,8 +27,8 @@ func (r *rig) toDamage() (*history, map[string][]byte, error) {
 	return h, files, err
 }
 
-// checkDamaged replaces the instance's files with the given ones, and checks that every read returns either the right
-// answer or ErrDamaged.
+// checkDamaged replaces the backend instance's files with the given ones, and checks that every read returns either the
+// right answer or ErrDamaged.
 func (r *rig) checkDamaged(h *history, files map[string][]byte) error {
 	if err := disk.RemoveAll(r.fs, r.dir); err != nil {
 		return err

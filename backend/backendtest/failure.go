@@ -38,7 +38,7 @@ func checkFullDisk(r *rig) error {
 }
 
 // checkFailure runs a history until it meets the injected fault, which in one run of four is injected before the
-// instance opens. Then it removes the fault, and checks the recovery.
+// backend instance opens. Then it removes the fault, and checks the recovery.
 func (r *rig) checkFailure(inject func()) error {
 	h := newHistory(r.seed)
 	if err := r.create(func(b backend.Backend) error { return errors.Join(h.run(b, 20), h.sync(b)) }); err != nil {

@@ -110,7 +110,7 @@ func (s Suite) try(t *testing.T, rule rule) error {
 	return nil
 }
 
-// rig is the test fixture for one instance: its disk, its folder and the seed.
+// rig is the test fixture for one backend instance: its disk, its folder and the seed.
 type rig struct {
 	Suite
 	seed uint64
@@ -142,7 +142,7 @@ func (r *rig) beside(name string) *rig {
 // errOpen marks a failure of Open, as opposed to a failure of the opened instance.
 var errOpen = errors.New("open")
 
-// with opens the instance, runs f on it and closes it.
+// with opens the backend instance, runs f on it and closes it.
 func (r *rig) with(o backend.Options, f func(backend.Backend) error) error {
 	b, err := r.Driver.Open(o)
 	if err != nil {
@@ -162,7 +162,7 @@ func (r *rig) reopen(f func(backend.Backend) error) error { return r.with(r.opti
 
 func nothing(backend.Backend) error { return nil }
 
-// files returns the content of every file of the instance, by relative path.
+// files returns the content of every file of the backend instance, by relative path.
 func (r *rig) files() (map[string][]byte, error) {
 	files := map[string][]byte{}
 	for folders := []string{"."}; len(folders) > 0; folders = folders[1:] {

@@ -23,7 +23,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Name is the name of the blob folder inside an instance's folder.
+// Name is the name of the blob folder inside a backend instance's folder.
 const Name = "blobs"
 
 const (
@@ -58,7 +58,7 @@ type file struct {
 	doubtful bool
 }
 
-// Open opens an instance's blobs, and makes their folder if o.Create is set.
+// Open opens a backend instance's blobs, and makes their folder if o.Create is set.
 func Open(o backend.Options) (*Dir, error) {
 	d := &Dir{bulk: o.Bulk, dir: filepath.Join(o.Dir, Name), readOnly: o.ReadOnly, files: map[backend.BlobID]file{}}
 	if d.bulk == nil {
@@ -157,7 +157,7 @@ func (d *Dir) AppendChunk(blob backend.BlobID, n int, chunk []byte) error {
 }
 
 // clearGarbage removes the file that a failed deletion of the blob has left. A new blob would reuse that name, and so
-// overwrite a file that another instance may share through a hard link.
+// overwrite a file that another backend instance may share through a hard link.
 func (d *Dir) clearGarbage(blob backend.BlobID) error {
 	if _, left := d.garbage.Load(blob); !left {
 		return nil

@@ -20,7 +20,7 @@ const (
 // heldValue is an uncommitted entry: its key, and its value without the checksum.
 type heldValue struct{ key, body []byte }
 
-// write is like use, for changes. It commits when the transaction is full, and any error stops the instance
+// write is like use, for changes. It commits when the transaction is full, and any error stops the backend instance
 // permanently.
 func (b *instance) write(f func() error) error {
 	if b.options.ReadOnly {

@@ -40,9 +40,8 @@ type Option func(*tuning)
 
 type tuning struct{ segmentBytes int64 }
 
-// SegmentBytes sets the size at which the log moves on to a new file, from 64
-// bytes to 1 GiB. The default is 32 MiB. An instance holds a file open for each
-// segment, and keeps up to about eight segments more than its entries need.
+// SegmentBytes sets the size at which the log moves on to a new file, from 64 bytes to 1 GiB. The default is 32 MiB. A
+// backend instance holds a file open for each segment, and keeps up to about eight segments more than its entries need.
 func SegmentBytes(n int64) Option {
 	return func(t *tuning) { t.segmentBytes = min(max(n, minSegmentBytes), maxSegmentBytes) }
 }

@@ -14,8 +14,8 @@ var (
 	littleEndian = binary.LittleEndian
 )
 
-// salt is derived from the ids of the instance and the file, and seeds every checksum in that file. Bytes left from an
-// earlier use of a reused file therefore fail their checksums.
+// salt is derived from the ids of the backend instance and the file, and seeds every checksum in that file. Bytes left
+// from an earlier use of a reused file therefore fail their checksums.
 type salt uint32
 
 func saltOf(instance uint64, file uint32) salt {

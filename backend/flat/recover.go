@@ -12,8 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// start creates the instance if asked to, and recovers it. It changes nothing in an existing folder until it has
-// checked that the folder is this instance's, and is undamaged.
+// start creates the backend instance if asked to, and recovers it. It changes nothing in an existing folder until it
+// has checked that the folder is this instance's, and is undamaged.
 func (in *instance) start() (err error) {
 	o := in.options
 	if o.Create {
@@ -47,8 +47,8 @@ func (in *instance) start() (err error) {
 	return in.resume(doubt)
 }
 
-// create writes the index file last, so that an instance exists in full or not
-// at all. It accepts what an interrupted creation leaves.
+// create writes the index file last, so that a backend instance exists in full or not at all. It accepts what an
+// interrupted creation leaves.
 func (in *instance) create() error {
 	o := in.options
 	if o.ReadOnly {

@@ -12,8 +12,8 @@ import (
 )
 
 // salvage reads the checkpoints up to the first damaged one. From the log after them it reads every intact frame, and
-// every intact part (parts.go) of the damaged frames. A frame's checksums cover its instance, file and offset, so a
-// frame that passes them is genuine wherever it is found.
+// every intact part (parts.go) of the damaged frames. A frame's checksums cover its backend instance, file and offset,
+// so a frame that passes them is genuine wherever it is found.
 func (t tuning) salvage(o backend.Options) (backend.Remains, error) {
 	in := t.newInstance(salvage.Options(o))
 	remains, err := in.collect()

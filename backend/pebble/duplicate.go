@@ -38,7 +38,7 @@ func tableOf(name string) (table string, ok bool) {
 	return strings.TrimSuffix(number, duplicateSuffix) + ".sst", ok
 }
 
-// stampOf returns the trailer of a duplicate. It has the instance's id, and a checksum of the table's name and
+// stampOf returns the trailer of a duplicate. It has the backend instance's id, and a checksum of the table's name and
 // contents.
 func (fsys *files) stampOf(table string, content []byte) []byte {
 	sum := crc32.Update(crc32.ChecksumIEEE([]byte(filepath.Base(table))), crc32.IEEETable, content)
@@ -63,8 +63,8 @@ func (fsys *files) hasRoomForDuplicate(bytes int) bool {
 	return err == nil && free >= int64(bytes)+duplicateSlackBytes && !fsys.Scarce() && fsys.Fuse.Cause() == nil
 }
 
-// dropDuplicates deletes the duplicates, to free space on a nearly full disk. Each is deleted only after its table has
-// been read from the device and found intact.
+// dropDuplicates deletes the spare copies of the sstables and the manifest, to free space on a nearly full disk. An
+// sstable's copy is deleted only after the sstable has been read from the device and found intact.
 func (b *instance) dropDuplicates(ctx context.Context) {
 	if b.files.unduplicated.Swap(true) {
 		return

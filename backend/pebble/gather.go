@@ -39,8 +39,8 @@ func (f *file) gather(p []byte) {
 	}
 }
 
-// writeGathered writes the buffered bytes. A failure blows the fuse instead of being returned. If maySync is set and
-// the file is a log that this write does not grow, the same step syncs it.
+// writeGathered writes the buffered bytes. A failure is not returned, but stops the backend (it blows the fuse). If
+// maySync is set and the file is a log that this write does not grow, the same step syncs it.
 func (f *file) writeGathered(maySync bool) (synced bool) {
 	g := f.gathered
 	if g.memory == nil {

@@ -8,8 +8,8 @@ import (
 )
 
 // The store reads each batch back from a mirror as soon as it is applied. An iterator would first read a block from
-// every level of the tree, and no block is cached, whereas a lookup of one key ends in the memtable. So the instance
-// remembers the keys of its newest commit, and looks those up.
+// every level of the tree, and no block is cached, whereas a lookup of one key ends in the memtable. So the backend
+// instance remembers the keys of its newest commit, and looks those up.
 
 // mostLookups is about how many lookups cost as much as placing an iterator does.
 const mostLookups = 128

@@ -7,9 +7,8 @@ import (
 // Option changes a default of the [Driver].
 type Option func(*settings)
 
-// WithMemory sets how much an instance may hold in memtables. The default is
-// 64 MiB, and the least is 1 MiB. Memory is taken only as it is needed. Go's
-// collector may let the heap grow to twice as much.
+// WithMemory sets how much a backend instance may hold in memtables. The default is 64 MiB, and the least is 1 MiB.
+// Memory is taken only as it is needed. Go's collector may let the heap grow to twice as much.
 func WithMemory(bytes int64) Option {
 	return func(s *settings) { s.memtableBytes = min(max(bytes, 1<<20), 8<<30) / memtables }
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // A table has the keys of many groups' entries. No replica can replace it, and once it is damaged every compaction of
-// it would fail. A copy of each table would not fit in memory, so the instance keeps each table's parity there, from
-// which any three pages can be reconstructed.
+// it would fail. A copy of each table would not fit in memory, so the backend instance keeps each table's parity there,
+// from which any three pages can be reconstructed.
 
 // parity has the checksum of each page of a table, and XORs of its pages.
 type parity struct {
@@ -127,7 +127,7 @@ func (b *instance) mendTable(path string) {
 	}
 	defer f.Close()
 	for offset, content := range p.lostPages(f) {
-		// A failed write leaves the page no worse, so it does not stop the instance.
+		// A failed write leaves the page no worse, so it does not stop the backend instance.
 		if _, err = f.WriteAt(content, offset); err == nil {
 			err = f.Sync()
 		}

@@ -76,7 +76,7 @@ func (b *instance) witness() []byte {
 	return append(once, once...)
 }
 
-// decodeWitness reads the witness at the front of b.
+// decodeWitness reads the witness at the front of b: a log record that says how many commits had been synced.
 func decodeWitness(b []byte) (instance, commits uint64, ok bool) {
 	instance, commits, ok = syncguard.DecodeStamp(b)
 	return instance, commits, ok && bytes.HasPrefix(b[syncguard.StampBytes:], b[:syncguard.StampBytes])
@@ -147,8 +147,8 @@ func (b *instance) load() error {
 }
 
 // refuseLostKeys fails if a table is damaged and has no intact duplicate. Every compaction of that table would stop the
-// instance, so Open refuses, and the store salvages the instance instead. Reading every table is cheap, since tables
-// hold little more than keys.
+// backend instance, so Open refuses, and the store salvages the instance instead. Reading every table is cheap, since
+// tables hold little more than keys.
 func (b *instance) refuseLostKeys() error {
 	paths, err := b.tables()
 	for _, path := range paths {

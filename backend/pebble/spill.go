@@ -65,7 +65,7 @@ func runSum(key, run []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, run)
 }
 
-// spills are an instance's spill files.
+// spills are a backend instance's spill files.
 type spills struct {
 	dir string
 	// leastBytes is the size from which a batch spills. A file takes batches until it has fileBytes.

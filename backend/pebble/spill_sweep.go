@@ -22,8 +22,8 @@ import (
 // mostMovedRuns is how many pointers one commit replaces. Apply waits meanwhile.
 const mostMovedRuns = 1024
 
-// sweepSpills reclaims the space of spill files. A failure to read, copy or remove them does not stop the instance, and
-// only leaves them for the next sweep.
+// sweepSpills reclaims the space of spill files. A failure to read, copy or remove them does not stop the backend
+// instance, and only leaves them for the next sweep.
 func (b *instance) sweepSpills(scarce bool) error {
 	s := &b.spills
 	s.mu.Lock()

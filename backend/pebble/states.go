@@ -19,9 +19,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// The tables of states and commit keys hold nothing that the instance lacks in memory, and only Open and compactions
-// read them. Merely writing the keys again would leave a damaged table for the next compaction to fail on. So those
-// tables are replaced with Pebble's IngestAndExcise, which drops them unread in one change of the manifest.
+// The tables of states and commit keys hold nothing that the backend instance lacks in memory, and only Open and
+// compactions read them. Merely writing the keys again would leave a damaged table for the next compaction to fail on.
+// So those tables are replaced with Pebble's IngestAndExcise, which drops them unread in one change of the manifest.
 
 // stagedStates is the name of the new table until Pebble has ingested it. Pebble ignores a file of this name.
 const stagedStates = "states.sst"

@@ -46,7 +46,7 @@ type sweeper struct {
 	// says that the latest compaction to begin writes the bottom level.
 	copying, toBottom atomic.Bool
 	// excused is how many more background failures may be blamed on compactions that copy values, and so do not stop
-	// the instance. copyFailed says that such a failure has happened.
+	// the backend instance. copyFailed says that such a failure has happened.
 	excused    atomic.Int64
 	copyFailed atomic.Bool
 	// manyFiles says that there are more value files than valuesDepth. shunCopies stops ordinary compactions from
@@ -112,8 +112,8 @@ func (b *instance) runSweeps(ctx context.Context) {
 }
 
 func (b *instance) sweep(ctx context.Context, scarce bool) error {
-	// The first pass copies no values, because a failure here stops the instance. The dropped entries may include one
-	// on which a copy had failed.
+	// The first pass copies no values, because a failure here stops the backend instance. The dropped entries may
+	// include one on which a copy had failed.
 	b.sweeper.shunCopies.Store(true)
 	err := b.compactEntries(ctx, math.MaxInt)
 	if b.sweeper.shunCopies.Store(false); err != nil || !b.worthCopying(scarce) {
@@ -149,8 +149,8 @@ func (b *instance) emptySpareLogs() (err error) {
 	return err
 }
 
-// backgroundFailed handles the failure of a flush or a compaction by stopping the instance, since Pebble would retry
-// forever. The exception is a compaction that copies values, which may have met an unreadable one. It is only
+// backgroundFailed handles the failure of a flush or a compaction by stopping the backend instance, since Pebble would
+// retry forever. The exception is a compaction that copies values, which may have met an unreadable one. It is only
 // abandoned: the entry will be reported as damaged, and replaced by a snapshot. If the failure had another cause, it
 // will recur.
 func (b *instance) backgroundFailed(err error) {

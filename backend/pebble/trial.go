@@ -11,7 +11,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// openAfterTrial first opens the instance read-only, which changes nothing, and only then for writing. Pebble's
+// openAfterTrial first opens the backend instance read-only, which changes nothing, and only then for writing. Pebble's
 // recovery replaces its log and its manifest with as much as it could read of them, and only afterwards can the commits
 // be counted. Without the trial, an instance that is refused for missing commits would already have lost everything
 // after the damage, which a salvage needs.

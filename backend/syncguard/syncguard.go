@@ -40,7 +40,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// AppendStamp appends a stamp: a checksummed record that an instance has synced the given number of commits.
+// AppendStamp appends a stamp: a checksummed record that a backend instance has synced the given number of commits.
 func AppendStamp(b []byte, instance, commits uint64) []byte {
 	start := len(b)
 	b = binary.BigEndian.AppendUint64(append(b, StampMagic...), instance)
@@ -58,7 +58,7 @@ func DecodeStamp(b []byte) (instance, commits uint64, ok bool) {
 	return binary.BigEndian.Uint64(b[len(StampMagic):]), binary.BigEndian.Uint64(b[len(StampMagic)+8:]), true
 }
 
-// Folder is an instance's folder, as [Claim] returns it. It is for one goroutine at a time.
+// Folder is a backend instance's folder, as [Claim] returns it. It is for one goroutine at a time.
 type Folder struct {
 	options backend.Options
 	lock    io.Closer // nil if read-only
@@ -66,8 +66,8 @@ type Folder struct {
 	synced  uint64
 }
 
-// Claim locks the folder, unless it is only to be read, and checks that it is
-// this instance's. With o.Create, it checks that the folder is empty instead.
+// Claim locks the folder, unless it is only to be read, and checks that it is this backend instance's. With o.Create,
+// it checks that the folder is empty instead.
 func Claim(o backend.Options) (_ *Folder, err error) {
 	if o.Create {
 		if o.ReadOnly {
@@ -136,7 +136,8 @@ func checkInstance(o backend.Options) error {
 	return refuseOther(o, instance)
 }
 
-// RefuseOther fails if the folder is known to be another instance's. It is for a salvage, which goes on if INSTANCE is lost.
+// RefuseOther fails if the folder is known to be another backend instance's. It is for a salvage, which goes on if
+// INSTANCE is lost.
 func RefuseOther(o backend.Options) error {
 	data, _ := disk.ReadFile(o.FS, filepath.Join(o.Dir, instanceName))
 	if instance, _, ok := DecodeStamp(data); ok {
@@ -183,8 +184,8 @@ func (f *Folder) write() error {
 }
 
 // Recovered completes an Open in which the engine recovered the given number of durable commits. It returns ErrDamaged
-// if more were known to be synced. For a new instance it writes INSTANCE, and only from then on does the instance
-// exist.
+// if more were known to be synced. For a new backend instance it writes INSTANCE, and only from then on does the
+// instance exist.
 func (f *Folder) Recovered(commits uint64) error {
 	o := f.options
 	if commits < f.synced {

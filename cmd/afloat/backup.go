@@ -262,8 +262,8 @@ func ofOneCluster(a, b string) bool {
 }
 
 // lostSince returns the groups that have a replica in the earlier backup, and neither a replica nor a tombstone in the
-// later one. It fails if the two cannot be compared. The directory does not list the application's own groups, so the
-// earlier backup may be the only evidence that one is lost.
+// later one. It fails if the two cannot be compared. The fleet directory does not list the application's own groups, so
+// the earlier backup may be the only evidence that one is lost.
 func lostSince(earlier, later string) (lost lostGroups, err error) {
 	if !ofOneCluster(earlier, later) { // a cluster that was bootstrapped again shares nothing with the old one
 		return nil, errors.New("the backups are not of one cluster")

@@ -119,8 +119,8 @@ After a restore of every host there is none, so begin with --group 1000000.`,
 	})
 }
 
-// planRecoveries plans the forced recovery of a group. If the directory has lost its majority too, its recovery comes
-// first, since no group can be changed without it.
+// planRecoveries plans the forced recovery of a group. If the fleet directory has lost its majority too, its recovery
+// comes first, since no group can be changed without it.
 func planRecoveries(ctx context.Context, op operator, group afloat.GroupID, dead []afloat.HostID) ([]fleet.Recovery, error) {
 	plan, err := op.PlanRecovery(ctx, group, dead)
 	if err != nil || group == fleet.DirectoryGroup {

@@ -80,7 +80,8 @@ If an earlier restart of the same hosts was cut off, this one goes on with it.`,
 type rolloutStep struct {
 	plan func(*fleet.Client, context.Context, fleet.Rollout) (fleet.Plan, error)
 	run  func(*fleet.Client, context.Context, fleet.Rollout) error
-	// begins marks the forward step, which takes its goal from flags. The other steps read the goal from the directory.
+	// begins marks the forward step, which takes its goal from flags. The other steps read the goal from the fleet
+	// directory.
 	begins bool
 	// inPlace marks the restart step, which changes neither release nor backend.
 	inPlace bool

@@ -141,8 +141,8 @@ func drain(ctx context.Context, host *afloat.Host, timeout time.Duration, log *s
 	}
 }
 
-// topologyOf builds the service's topology from the directory. Initial group n starts with the n-th range of slots.
-// Groups that were added later own only the slots that have moved to them.
+// topologyOf builds the service's topology from the fleet directory. Initial group n starts with the n-th range of
+// slots. Groups that were added later own only the slots that have moved to them.
 func topologyOf(dir *fleet.Directory) *kv.Topology {
 	t := &kv.Topology{Hosts: make(map[afloat.HostID]string, len(dir.Hosts))}
 	for _, h := range dir.Hosts {

@@ -166,9 +166,9 @@ Once a commit has deleted the mirror it is refused.`,
 		Example: "  afloat store rollback --data /var/lib/afloat/store",
 	}
 	to := cmd.Flags().String("to", "flat", "the `backend` to go back to")
-	// --allow-stale lets a host roll back onto a mirror that is behind, and does not affect speed. It is off by default
-	// because the host's replicas must then catch up before they vote, so using it on every host at once leaves no
-	// voter. Use it on a minority of each group, if the new program cannot run. See journal/design/stale-take-up.md.
+	// --allow-stale lets a host roll back onto a mirror backend that is behind, and does not affect speed. It is off by
+	// default because the host's replicas must then catch up before they vote, so using it on every host at once leaves
+	// no voter. Use it on a minority of each group, if the new program cannot run. See journal/design/stale-take-up.md.
 	allowStale := cmd.Flags().Bool("allow-stale", false, "go back even if the replicas may then lack acknowledged writes")
 	return offline(cmd, func(c afloat.Config) error {
 		if err := actAsOwner(c.Dir); err != nil {

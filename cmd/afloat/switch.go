@@ -41,7 +41,7 @@ Without --slots or --off, this shows how the switch stands, or all of them.`,
 	return cmd
 }
 
-// switches returns a client for the service's feature switches. It waits only briefly for the directory's list of
+// switches returns a client for the service's feature switches. It waits only briefly for the fleet directory's list of
 // hosts, and otherwise uses the cluster file's, since a switch must be possible to turn off whatever else is down.
 func (op operator) switches(ctx context.Context) switches.Operator {
 	patience, _ := op.cmd.Flags().GetDuration("patience")

@@ -14,9 +14,9 @@ type targetGroup struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-// serveTargets lists the hosts in this host's copy of the directory, without contacting any other host. A host that is
-// down stays listed until it is retired, so that it raises an alert. After an error, Prometheus keeps its previous
-// list.
+// serveTargets lists the hosts in this host's copy of the fleet directory, without contacting any other host. A host
+// that is down stays listed until it is retired, so that it raises an alert. After an error, Prometheus keeps its
+// previous list.
 func serveTargets(agent *fleet.Agent) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		dir := agent.Directory()

@@ -46,8 +46,8 @@ func (p *Policy) blameLinks(v *View, slow func(backend.HostID) bool) {
 	}
 }
 
-// watchBlamed runs on each beat. It measures the marked paths from time to time, and clears those that have proved
-// quick.
+// watchBlamed runs on each beat (slow tick). It measures the marked paths from time to time, and clears those that have
+// proved quick.
 func (p *Policy) watchBlamed() {
 	p.blame.paths = slices.DeleteFunc(p.blame.paths, func(b blamedPath) bool {
 		if p.clock.Now >= b.from {

@@ -85,7 +85,7 @@ type hostCost struct {
 	processor Processor
 	preferred bool
 	// lateness holds, for each recent beat, the total time by which the event loop's rounds started late. syncs holds
-	// recent sync times. lateBefore is Policy.late as of the last beat.
+	// recent sync times. lateBefore is Policy.late as of the last beat (slow tick).
 	lateness, syncs gauge
 	lateBefore      time.Duration
 }
@@ -175,8 +175,8 @@ type rival struct {
 	// cost is what the follower reported at toldAt. It is zero if the follower's build does not report costs.
 	cost   Cost
 	toldAt time.Duration
-	// aheadSince and aheadAt are the first and last beat of an unbroken series on which the follower's cost was under
-	// half of the leader's. aheadSince is 0 if there has been none.
+	// aheadSince and aheadAt are the first and last beat (slow tick) of an unbroken series on which the follower's cost
+	// was under half of the leader's. aheadSince is 0 if there has been none.
 	aheadSince, aheadAt time.Duration
 }
 
@@ -211,8 +211,8 @@ func (p *Policy) ownWork(v *View) time.Duration {
 	return max(p.clock.Span(v.Replica.batches.least()), p.processorWait())
 }
 
-// compareCosts runs on each beat. It returns the best follower whose cost has been under half of the leader's for
-// comparingTime, or nil.
+// compareCosts runs on each beat (slow tick). It returns the best follower whose cost has been under half of the
+// leader's for comparingTime, or nil.
 func (p *Policy) compareCosts(v *View) (best *Member) {
 	clock, noticeable := p.clock, p.clock.Span(ticks.Noticeable)
 	writes := v.Commit > v.TermStart && !clock.Elapsed(comparingTime, v.Replica.appliedAt)

@@ -24,8 +24,9 @@ type race struct {
 	since  time.Duration
 }
 
-// run updates the race on each beat, given the leader's own index and the furthest voter's. If no voter has reached the
-// target, it is still the end of the log that the leader inherited, and no other leader would do better yet.
+// run updates the race on each beat (slow tick), given the leader's own index and the furthest voter's. If no voter has
+// reached the target, it is still the end of the log that the leader inherited, and no other leader would do better
+// yet.
 func (r *race) run(p *Policy, own, furthest uint64) {
 	if own >= r.target {
 		r.target, r.since = furthest, p.clock.Now
@@ -92,8 +93,8 @@ func (v *View) hasVoterFitterThan(limit Fitness) bool {
 	return v.those(func(m *Member) bool { return !m.Self && m.Role == backend.Voter && m.Answers && m.Fitness < limit }) != 0
 }
 
-// watchProgress runs on each beat, and compares the progress of the leader's disk and state machine with the other
-// voters'.
+// watchProgress runs on each beat (slow tick), and compares the progress of the leader's disk and state machine with
+// the other voters'.
 func (p *Policy) watchProgress(v *View) {
 	pace, furthest := &v.Group.pace, v.furthestVoters()
 	pace.disk.run(p, v.Synced, furthest.synced)

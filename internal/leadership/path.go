@@ -50,7 +50,7 @@ type path struct {
 }
 
 // event records when something last happened in any of a host's shards. at is that time, here counts the occurrences in
-// this shard since the last beat, and total counts those in all shards up to that beat.
+// this shard since the last beat (slow tick), and total counts those in all shards up to that beat.
 type event struct {
 	at          time.Duration
 	here, total uint64

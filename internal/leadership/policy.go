@@ -67,7 +67,8 @@ func (p *Policy) SetLeaving(leaving bool) { p.leaving = leaving }
 // Leaving returns the value last passed to SetLeaving.
 func (p *Policy) Leaving() bool { return p.leaving }
 
-// Beat runs once on each beat of the shard, before any group is judged.
+// Beat updates the policy's measurements. The host's event loop (shard) calls it once in each tenth of an election
+// timeout, before it asks whether any group should change its leader.
 //
 // The shards of a host share its network links, so they pool some counters. share adds n to the counter with a given
 // key, and returns the host's total. The key of a peer counts that peer's acknowledgements of entries. This host's own

@@ -74,7 +74,7 @@ func (p *Policy) tooSlowToLead(v *View) bool {
 type traffic struct {
 	// perTimeout is about how many bytes the host has sent and received in the last election timeout.
 	perTimeout int
-	// here is the bytes of this shard since the last beat. seen is the total of all shards at that beat.
+	// here is the bytes of this shard since the last beat (slow tick). seen is the total of all shards at that beat.
 	here, seen uint64
 }
 

@@ -83,7 +83,8 @@ func (s Set) count() uint64 { return uint64(bits.OnesCount64(uint64(s))) }
 type Voters interface {
 	// IsQuorum reports whether some members could commit an entry.
 	IsQuorum(Set) bool
-	// IsMajority reports whether some members are a majority of the voters, whatever their standing.
+	// IsMajority reports whether some members are a majority of the voters, whatever their standing (whether the disk
+	// is known to be current).
 	IsMajority(Set) bool
 }
 

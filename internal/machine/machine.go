@@ -38,8 +38,8 @@ type Machine struct {
 	// results holds checksums of the results of the commands that the state machine has run since it was opened or
 	// restored.
 	results resultTrail
-	// layout keeps concurrent queries out while the state machine converts its files to a new level. Each query holds
-	// it shared, and the Sync that may convert the files holds it exclusively.
+	// layout keeps concurrent queries out while the state machine converts its files to a new feature level. Each query
+	// holds it shared, and the Sync that may convert the files holds it exclusively.
 	layout sync.RWMutex
 	// levels are the group's active and pending levels as of the last applied entry.
 	levels backend.Levels
@@ -85,7 +85,7 @@ func (m *Machine) IsOpen() bool { return m.sm != nil }
 // Applied returns the index of the last applied entry.
 func (m *Machine) Applied() uint64 { return m.applied }
 
-// Level returns the level that is active at the last applied entry.
+// Level returns the group's feature level, which says what features it may use, as of the last applied entry.
 func (m *Machine) Level() backend.Level { return m.levels.Active }
 
 // Kept returns the stamp that the state machine's own files had when it was opened.

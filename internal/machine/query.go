@@ -28,7 +28,8 @@ func (m *Machine) Querier() Querier { return Querier{m.sm, &m.layout} }
 // IsZero reports whether the Querier has no state machine.
 func (q Querier) IsZero() bool { return q.sm == nil }
 
-// Query is [Machine.Query] for any goroutine. It waits while the state machine converts its files to a new level.
+// Query is [Machine.Query] for any goroutine. It waits while the state machine converts its files to a new feature
+// level.
 func (q Querier) Query(ctx context.Context, data []byte) (result []byte, err, fault error) {
 	q.layout.RLock()
 	defer q.layout.RUnlock()

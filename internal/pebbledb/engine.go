@@ -36,7 +36,7 @@ func New(files *Files, log *slog.Logger) *Engine {
 
 // Options returns the options that every database needs. The caller adds its sizes, and listeners for DataCorruption
 // and BackgroundError. Pebble's default for DataCorruption ends the process. The listener for BackgroundError must blow
-// the fuse or remove the cause, since Pebble retries at once.
+// the fuse (which stops all writes after a failure) or remove the cause, since Pebble retries at once.
 func (e *Engine) Options() *pebble.Options {
 	files := e.Files
 	o := &pebble.Options{
@@ -110,9 +110,9 @@ func (e *Engine) Watch(db *pebble.DB, measured func(*pebble.Metrics)) {
 	}
 }
 
-// Close closes the database, which may be nil, and all its files. The fuse must have blown, and Watch must have
-// returned. So the files are left as if the process had been killed. That avoids waiting for compactions, and makes
-// every Open take the same recovery path.
+// Close closes the database, which may be nil, and all its files. The fuse (which stops all writes after a failure)
+// must have blown, and Watch must have returned. So the files are left as if the process had been killed. That avoids
+// waiting for compactions, and makes every Open take the same recovery path.
 func (e *Engine) Close(db *pebble.DB) {
 	e.gate.Lock()
 	defer e.gate.Unlock()
@@ -140,5 +140,6 @@ func (l logger) Errorf(format string, args ...any) {
 	l.log.Warn("pebble: " + fmt.Sprintf(format, args...))
 }
 
-// Fatalf must not return. No I/O error leads here, because of the fuse, so Pebble has found a bug of its own.
+// Fatalf must not return. No I/O error leads here, because of the fuse (which stops all writes after a failure), so
+// Pebble has found a bug of its own.
 func (l logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -15,8 +15,8 @@ import (
 // File is one of Pebble's open files.
 type File struct {
 	Name string
-	// Direct is the unpaced handle, and is nil if the file was not created because the fuse has blown. paced is a
-	// second handle, opened through Bulk when it is first needed.
+	// Direct is the unpaced handle, and is nil if the file was not created because the fuse (which stops all writes
+	// after a failure) has blown. paced is a second handle, opened through Bulk when it is first needed.
 	Direct, paced disk.File
 	Size          int64 // when it was opened, which is when Pebble asks
 	Offset        int64 // of the next Read or Write
@@ -40,9 +40,9 @@ func (f *File) BeginPaced() bool {
 // EndPaced follows a call of BeginPaced that has returned true.
 func (f *File) EndPaced() { f.files.Scheduler.paced.Add(-1) }
 
-// change runs a write or a sync through the fuse. It chooses between the paced and the direct handle for each call,
-// since a compaction can become urgent midway. repeatable says that the call may be retried, which is true of a write
-// but not of a sync.
+// change runs a write or a sync through the fuse (which stops all writes after a failure). It chooses between the paced
+// and the direct handle for each call, since a compaction can become urgent midway. repeatable says that the call may
+// be retried, which is true of a write but not of a sync.
 func (f *File) change(repeatable bool, do func(disk.File) error) {
 	f.files.Fuse.Change(func() (err error) {
 		if !f.BeginPaced() {

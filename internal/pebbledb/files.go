@@ -14,8 +14,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Files is the file system that Pebble sees: one folder, which must exist. All changes pass through the fuse. I/O that
-// a write may have to wait for uses FS, and the rest uses the rate-limited Bulk.
+// Files is the file system that Pebble sees: one folder, which must exist. All changes pass through the fuse (which
+// stops all writes after a failure). I/O that a write may have to wait for uses FS, and the rest uses the rate-limited
+// Bulk.
 type Files struct {
 	Dir      string
 	FS, Bulk disk.FS
@@ -258,7 +259,7 @@ func (*Files) PathDir(path string) string     { return filepath.Dir(path) }
 func (*Files) PathJoin(elem ...string) string { return filepath.Join(elem...) }
 func (*Files) Unwrap() vfs.FS                 { return nil }
 
-// These serve features that are not used.
+// The methods below serve features of Pebble that Afloat does not use.
 
 func (*Files) Link(string, string) error { return vfs.ErrUnsupported }
 func (*Files) RemoveAll(string) error    { return vfs.ErrUnsupported }

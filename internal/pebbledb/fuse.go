@@ -27,7 +27,7 @@ type Fuse struct {
 	panicked atomic.Bool
 }
 
-// NewFuse returns a fuse that has not blown.
+// NewFuse returns a fuse (which stops all writes after a failure) that has not blown.
 func NewFuse() *Fuse {
 	f := new(Fuse)
 	f.Context, f.Blow = context.WithCancelCause(context.Background())

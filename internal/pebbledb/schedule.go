@@ -56,7 +56,7 @@ func (s *Scheduler) Start() {
 }
 
 // step records the depth of level 0, and starts the compactions that are due. Only Engine.Watch calls it, so no
-// compaction starts once the fuse has blown.
+// compaction starts once the fuse (which stops all writes after a failure) has blown.
 func (s *Scheduler) step(m *pebble.Metrics) {
 	// This is the measure by which Pebble picks compactions, so a write never waits for one that will not come.
 	s.depth.Store(int64(m.Levels[0].FillFactor * compactDepth))

@@ -10,8 +10,8 @@ import (
 type ballot struct {
 	// vote is the candidate that has this term's vote, or 0. It is durable state.
 	vote backend.HostID
-	// owedTo is the boot of that candidate while the vote is not yet synced, and so not yet announced. Otherwise it is
-	// 0.
+	// owedTo is the boot (one start of a replica) of that candidate while the vote is not yet synced, and so not yet
+	// announced. Otherwise it is 0.
 	owedTo uint64
 	// hasVoted means that the replica has announced a vote since it started, in any term.
 	hasVoted bool
@@ -24,7 +24,8 @@ func (b *ballot) grant(candidate backend.HostID, boot uint64) { b.vote, b.owedTo
 // owed reports whether a vote has been granted, and not yet announced.
 func (b *ballot) owed() bool { return b.owedTo != 0 }
 
-// isOwedTo reports whether a vote has been granted to this boot of the candidate, and not yet announced.
+// isOwedTo reports whether a vote has been granted to this boot (one start of a replica) of the candidate, and not yet
+// announced.
 func (b *ballot) isOwedTo(candidate backend.HostID, boot uint64) bool {
 	return b.owed() && b.vote == candidate && b.owedTo == boot
 }

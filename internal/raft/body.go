@@ -25,7 +25,7 @@ type AppendReply struct {
 	Hint     backend.Position
 }
 
-// Pack makes m a MsgAppendReply.
+// Pack encodes b in m, as a MsgAppendReply.
 func (b AppendReply) Pack(m *Message) {
 	m.Type, m.Index, m.Token, m.Reject = MsgAppendReply, b.Index, b.Applied, b.Rejected
 	m.Commit, m.LogTerm = b.Hint.Index, b.Hint.Term
@@ -48,7 +48,7 @@ type Heartbeat struct {
 	Distance time.Duration
 }
 
-// Pack makes m a MsgHeartbeat.
+// Pack encodes b in m, as a MsgHeartbeat.
 func (b Heartbeat) Pack(m *Message) {
 	m.Type, m.Commit, m.Token, m.LogTerm, m.Overdue = MsgHeartbeat, b.Commit, b.ReadRound, b.SyncRound, b.Unheard
 	m.Index = uint64(b.Distance)
@@ -59,8 +59,8 @@ func (m *Message) Heartbeat() Heartbeat {
 	return Heartbeat{Commit: m.Commit, ReadRound: m.Token, SyncRound: m.LogTerm, Unheard: m.Overdue, Distance: max(0, time.Duration(m.Index))}
 }
 
-// HeartbeatReply answers a Heartbeat or an Invite. A follower also sends one unprompted, to report a new standing or
-// term.
+// HeartbeatReply answers a Heartbeat or an Invite. A follower also sends one unprompted, to report a new standing
+// (whether the disk is known to be current) or term.
 type HeartbeatReply struct {
 	// ReadRound is the read round that the reply confirms, or 0. Applied is the last index that the follower has
 	// applied.
@@ -70,7 +70,7 @@ type HeartbeatReply struct {
 	leadership.Report
 }
 
-// Pack makes m a MsgHeartbeatReply.
+// Pack encodes b in m, as a MsgHeartbeatReply.
 func (b HeartbeatReply) Pack(m *Message) {
 	m.Type, m.Token, m.Index, m.Reject = MsgHeartbeatReply, b.ReadRound, b.Applied, b.Syncing
 	m.Commit, m.Overdue, m.LogTerm = uint64(b.PartitionedHost), b.WouldStay, b.BytesInFlight
@@ -90,7 +90,7 @@ type Sleep struct {
 	Commit          uint64
 }
 
-// Pack makes m a MsgSleep.
+// Pack encodes b in m, as a MsgSleep.
 func (b Sleep) Pack(m *Message) {
 	m.Type, m.Needs, m.Token, m.Index, m.Commit = MsgSleep, LevelSleep, b.Offer, b.HostBoot, b.Commit
 }
@@ -105,7 +105,7 @@ type SleepReply struct {
 	Offer, HostBoot uint64
 }
 
-// Pack makes m a MsgSleepReply.
+// Pack encodes b in m, as a MsgSleepReply.
 func (b SleepReply) Pack(m *Message) {
 	m.Type, m.Needs, m.Token, m.Index = MsgSleepReply, LevelSleep, b.Offer, b.HostBoot
 }
@@ -125,7 +125,7 @@ type Pulse struct {
 	Credit       int
 }
 
-// Pack makes m a MsgPulse or a MsgPulseReply.
+// Pack encodes b in m, as a MsgPulse or a MsgPulseReply.
 func (b Pulse) Pack(m *Message) {
 	if m.Type = MsgPulse; b.Reply {
 		m.Type = MsgPulseReply
@@ -168,7 +168,7 @@ type VoteRequest struct {
 	AsksInVain bool
 }
 
-// Pack makes m a MsgVote or a MsgPreVote.
+// Pack encodes b in m, as a MsgVote or a MsgPreVote.
 func (b VoteRequest) Pack(m *Message) {
 	if m.Type = MsgVote; b.PreVote {
 		m.Type = MsgPreVote
@@ -198,7 +198,7 @@ type PreVoteReply struct {
 	Forgetful bool
 }
 
-// Pack makes m a MsgPreVoteReply.
+// Pack encodes b in m, as a MsgPreVoteReply.
 func (b PreVoteReply) Pack(m *Message) {
 	m.Type, m.Reject, m.Token, m.Commit, m.Index = MsgPreVoteReply, b.Refused, b.CandidateBoot, uint64(b.Purpose), flag(b.Forgetful)
 }
@@ -214,7 +214,7 @@ type VoteReply struct {
 	CandidateBoot uint64
 }
 
-// Pack makes m a MsgVoteReply.
+// Pack encodes b in m, as a MsgVoteReply.
 func (b VoteReply) Pack(m *Message) {
 	m.Type, m.Reject, m.Token = MsgVoteReply, b.Refused, b.CandidateBoot
 }
@@ -237,7 +237,7 @@ type Prepare struct {
 	QuickBytes    int
 }
 
-// Pack makes m a MsgPrepare.
+// Pack encodes b in m, as a MsgPrepare.
 func (b Prepare) Pack(m *Message) {
 	m.Type, m.Token, m.Index, m.Commit, m.LogTerm = MsgPrepare, b.Attempt, b.Goal, b.Commit, uint64(b.SentAt)
 	m.Overdue, m.Credit = b.CountContacts, uint32(b.QuickBytes)
@@ -256,7 +256,7 @@ type Prepared struct {
 	leadership.Survey
 }
 
-// Pack makes m a MsgPrepared.
+// Pack encodes b in m, as a MsgPrepared.
 func (b Prepared) Pack(m *Message) {
 	m.Type, m.Token, m.LogTerm, m.Index, m.Commit = MsgPrepared, b.Attempt, uint64(b.AskedAt), b.Contacts, b.QuickPaths
 }
@@ -273,7 +273,7 @@ type TakeOver struct {
 	Leap bool
 }
 
-// Pack makes m a MsgTakeOver.
+// Pack encodes b in m, as a MsgTakeOver.
 func (b TakeOver) Pack(m *Message) {
 	m.Type, m.Commit, m.Index = MsgTakeOver, b.Commit, flag(b.Leap)
 }
@@ -285,11 +285,11 @@ func (m *Message) TakeOver() TakeOver {
 
 // Read asks the leader for a read index.
 type Read struct {
-	// Question is the request's sequence number within the sender's boot.
+	// Question is the request's sequence number within the sender's boot (one start of a replica).
 	Question uint64
 }
 
-// Pack makes m a MsgRead.
+// Pack encodes b in m, as a MsgRead.
 func (b Read) Pack(m *Message) {
 	m.Type, m.Token = MsgRead, b.Question
 }
@@ -308,7 +308,7 @@ type ReadReply struct {
 	Overloaded bool
 }
 
-// Pack makes m a MsgReadReply.
+// Pack encodes b in m, as a MsgReadReply.
 func (b ReadReply) Pack(m *Message) {
 	m.Type, m.Token, m.Index, m.Commit, m.Overdue = MsgReadReply, b.Question, b.AskerBoot, b.Commit, b.Overloaded
 }
@@ -325,7 +325,7 @@ type Invite struct {
 	Since uint64
 }
 
-// Pack makes m a MsgInvite.
+// Pack encodes b in m, as a MsgInvite.
 func (b Invite) Pack(m *Message) {
 	m.Type, m.Kind, m.Index = MsgInvite, b.Kind, b.Since
 }
@@ -341,7 +341,7 @@ type Removed struct {
 	At backend.Position
 }
 
-// Pack makes m a MsgRemoved.
+// Pack encodes b in m, as a MsgRemoved.
 func (b Removed) Pack(m *Message) {
 	m.Type, m.Index, m.LogTerm = MsgRemoved, b.At.Index, b.At.Term
 }
@@ -367,7 +367,7 @@ type SnapshotOffer struct {
 	InMemoryUpTo backend.Level
 }
 
-// Pack makes m a MsgSnapshot.
+// Pack encodes b in m, as a MsgSnapshot.
 func (b SnapshotOffer) Pack(m *Message) {
 	m.Type, m.Data, m.Token = MsgSnapshot, b.Header, flag(b.Background)
 	m.Index = uint64(b.InMemoryUpTo.Protocol) | uint64(b.InMemoryUpTo.App)<<16
@@ -386,7 +386,7 @@ type RecoveryProbe struct {
 	RollCall bool
 }
 
-// Pack makes m a MsgProbe.
+// Pack encodes b in m, as a MsgProbe.
 func (b RecoveryProbe) Pack(m *Message) {
 	m.Type, m.Token, m.Overdue = MsgProbe, b.Number, b.RollCall
 }
@@ -411,7 +411,7 @@ type RecoveryProbeReply struct {
 	RollCall bool
 }
 
-// Pack makes m a MsgProbeReply.
+// Pack encodes b in m, as a MsgProbeReply.
 func (b RecoveryProbeReply) Pack(m *Message) {
 	m.Overdue = b.RollCall
 	m.Type, m.Token, m.Index, m.LogTerm, m.Reject, m.Commit = MsgProbeReply, b.Number, b.Last.Index, b.Last.Term, b.Left, uint64(b.Leader)
@@ -441,7 +441,7 @@ func echoTime(number uint64) time.Duration {
 	return time.Duration(number&(1<<echoTimeBits-1)) * time.Microsecond
 }
 
-// Pack makes m a MsgProbe.
+// Pack encodes b in m, as a MsgProbe.
 func (b CostEcho) Pack(m *Message) {
 	m.Type, m.LogTerm, m.Token, m.Reject = MsgProbe, 1, echoNumber(b.SentAt), b.AsksCost
 	if b.Slow {
@@ -466,7 +466,7 @@ type EchoReply struct {
 	leadership.Cost
 }
 
-// Pack makes m a MsgProbeReply.
+// Pack encodes b in m, as a MsgProbeReply.
 func (b EchoReply) Pack(m *Message) {
 	m.Type, m.Data, m.Token, m.Index = MsgProbeReply, echoReplyMark, echoNumber(b.SentAt), uint64(b.Trip)
 	m.Reject, m.LogTerm, m.Term, m.Commit, m.Credit = b.Preferred, uint64(b.Work), uint64(b.AsLeader), uint64(b.Sync), b.Slowness
@@ -501,7 +501,7 @@ type OtherHistory struct {
 	Commit uint64
 }
 
-// Pack makes m a MsgOtherHistory.
+// Pack encodes b in m, as a MsgOtherHistory.
 func (b OtherHistory) Pack(m *Message) {
 	m.Type, m.Commit = MsgOtherHistory, b.Commit
 }
@@ -517,14 +517,14 @@ type Found struct {
 	Level backend.Level
 	// Fence is the lowest term that a blank replica of the group ([Node.Blank]) must enter before it answers.
 	Fence uint64
-	// DeleteBoot, unless 0, is the boot of a blank replica that the receiver is to delete.
+	// DeleteBoot, unless 0, is the boot (one start of a replica) of a blank replica that the receiver is to delete.
 	DeleteBoot uint64
 	// Done turns the question into an announcement that the group has been bootstrapped. The receiver answers once it
 	// has recorded that.
 	Done bool
 }
 
-// Pack makes m a MsgFound.
+// Pack encodes b in m, as a MsgFound.
 func (b Found) Pack(m *Message) {
 	m.Type, m.Kind, m.Supports, m.LogTerm, m.Token, m.Overdue = MsgFound, b.Kind, b.Level, b.Fence, b.DeleteBoot, b.Done
 }
@@ -562,16 +562,17 @@ type FoundReply struct {
 	// Newcomer means that the sender's store joined after the cluster was bootstrapped. From builds up to version 0.0.6, it
 	// also means that the sender knows of no group.
 	Newcomer bool
-	// NextBoot is the boot that the sender's next replica of the group will have, and Accepted says whether its store is accepted.
+	// NextBoot is the boot (one start of a replica) that the sender's next replica of the group will have, and Accepted
+	// says whether its store is accepted.
 	NextBoot uint64
 	Accepted bool
-	// Supports is the highest level at which the sender can run this kind of state machine, or zero if it cannot run
-	// the requested level.
+	// Supports is the highest feature level at which the sender can run this kind of state machine, or zero if it
+	// cannot run the requested level.
 	Supports backend.Level
 	Blank    BlankReplica
 }
 
-// Pack makes m a MsgFoundReply.
+// Pack encodes b in m, as a MsgFoundReply.
 func (b FoundReply) Pack(m *Message) {
 	m.Type, m.Reject, m.Boot, m.Accepted, m.Supports = MsgFoundReply, b.Exists, b.NextBoot, b.Accepted, b.Supports
 	m.Token, m.Index, m.LogTerm, m.Data = b.Blank.Boot, uint64(b.Blank.Incarnation), b.Blank.FirstOpenTerm, b.Blank.Members
@@ -611,7 +612,7 @@ type Forward struct {
 	// Entries holds the one entry to propose, with index and term 0.
 	Entries []backend.Entry
 	// Proposal identifies the write, and Attempt identifies this transmission of it. Both are unique within the
-	// follower's boot. Attempt is never 0.
+	// follower's boot (one start of a replica). Attempt is never 0.
 	Proposal uint64
 	Attempt  uint64
 	// Repeated means that the write has been sent before. Overdue means that it is either repeated or part of a
@@ -622,7 +623,7 @@ type Forward struct {
 	TimeLeft time.Duration
 }
 
-// Pack makes m a MsgForward.
+// Pack encodes b in m, as a MsgForward.
 func (b Forward) Pack(m *Message) {
 	m.Type, m.Entries, m.Index, m.Token, m.Overdue = MsgForward, b.Entries, b.Proposal, b.Attempt, b.Overdue
 	m.Reject, m.LogTerm = b.Repeated, uint64((b.TimeLeft + time.Millisecond - 1).Milliseconds())
@@ -645,7 +646,7 @@ type ForwardReply struct {
 	Result  []byte
 }
 
-// Pack makes m a MsgForwardReply.
+// Pack encodes b in m, as a MsgForwardReply.
 func (b ForwardReply) Pack(m *Message) {
 	m.Type, m.Token, m.LogTerm, m.Commit, m.Index, m.Data = MsgForwardReply, b.Proposal, b.AskerBoot, b.Outcome, b.Index, b.Result
 }
@@ -675,12 +676,12 @@ type PathProbe struct {
 	Outbound bool
 }
 
-// Pack makes m a MsgForward.
+// Pack encodes b in m, as a MsgForward.
 func (b PathProbe) Pack(m *Message) {
 	m.Type, m.Entries, m.Index, m.Overdue = MsgForward, padding, b.Timing, b.Outbound
 }
 
-// PathProbe unpacks a MsgForward.
+// PathProbe decodes a network probe from the MsgForward that carries it.
 func (m *Message) PathProbe() PathProbe {
 	return PathProbe{Timing: m.Index, Outbound: m.Overdue}
 }
@@ -707,7 +708,7 @@ type ChangeRequest struct {
 	Commit uint64
 }
 
-// Pack makes m a MsgChange.
+// Pack encodes b in m, as a MsgChange.
 func (b ChangeRequest) Pack(m *Message) {
 	m.Type, m.Token, m.Data, m.Index, m.Commit = MsgChange, b.Attempt, b.Change, flag(b.Begun), b.Commit
 }
@@ -727,7 +728,7 @@ type ChangeReply struct {
 	Reason  []byte
 }
 
-// Pack makes m a MsgChangeReply.
+// Pack encodes b in m, as a MsgChangeReply.
 func (b ChangeReply) Pack(m *Message) {
 	m.Type, m.Token, m.LogTerm, m.Index, m.Commit, m.Data = MsgChangeReply, b.Attempt, b.AskerBoot, uint64(b.Progress), b.Refusal, b.Reason
 }
@@ -748,7 +749,7 @@ type Echo struct {
 	Outbound bool
 }
 
-// Pack makes m a MsgChangeReply.
+// Pack encodes b in m, as a MsgChangeReply.
 func (b Echo) Pack(m *Message) {
 	m.Type, m.Index, m.Commit, m.LogTerm, m.Overdue = MsgChangeReply, uint64(b.SentAt), uint64(b.Queued), b.AskerBoot, b.Outbound
 }
@@ -775,7 +776,7 @@ type Pull struct {
 	Stored bool
 }
 
-// Pack makes m a MsgPull.
+// Pack encodes b in m, as a MsgPull.
 func (b Pull) Pack(m *Message) {
 	m.Type, m.Token, m.Index, m.Commit, m.Overdue, m.Reject = MsgPull, b.Blob, b.Chunk, b.Request, b.Urgent, b.Inquiry
 	m.LogTerm = flag(b.Stored)
@@ -800,7 +801,7 @@ type Chunk struct {
 	Last bool
 }
 
-// Pack makes m a MsgChunk.
+// Pack encodes b in m, as a MsgChunk.
 func (b Chunk) Pack(m *Message) {
 	m.Type, m.Token, m.Index, m.Data, m.Reject, m.Commit = MsgChunk, b.Blob, b.Chunk, b.Data, b.Gone, b.NotWaiting
 	m.Overdue = b.Last
@@ -818,7 +819,7 @@ type Repair struct {
 	Sole bool
 }
 
-// Pack makes m a MsgRepair.
+// Pack encodes b in m, as a MsgRepair.
 func (b Repair) Pack(m *Message) {
 	m.Type, m.Index, m.Overdue = MsgRepair, b.Index, b.Sole
 }
@@ -833,7 +834,7 @@ type RepairReply struct {
 	Header []byte
 }
 
-// Pack makes m a MsgRepairReply.
+// Pack encodes b in m, as a MsgRepairReply.
 func (b RepairReply) Pack(m *Message) {
 	m.Type, m.Data = MsgRepairReply, b.Header
 }
@@ -850,7 +851,7 @@ type Silence struct {
 	Length time.Duration
 }
 
-// Pack makes m a MsgSilence.
+// Pack encodes b in m, as a MsgSilence.
 func (b Silence) Pack(m *Message) {
 	m.Type, m.Index = MsgSilence, uint64(b.Length)
 }

@@ -76,7 +76,8 @@ func (h *Host) ForgetContacts(since time.Duration) {
 	})
 }
 
-// KeepInTouch runs on each beat. It sends the pulses that are due, and notes which hosts have fallen silent.
+// KeepInTouch runs on each beat (slow tick). It sends the pulses that are due, and notes which hosts have fallen
+// silent.
 func (h *Host) KeepInTouch() {
 	for _, c := range h.contacts.all {
 		if !c.silent && h.Elapsed(Timeout-Beat, c.heardAt) { // Act one beat early, so that a follower is awake when its election timer fires.

@@ -40,7 +40,7 @@ type fencing struct {
 // The fence thus covers the learner's seat, and this term's first entry. A copy of the store from before those entries
 // would vote for a deposed leader's log that has dropped the learner.
 func (n *Node) awaitFence() (bool, error) {
-	// Fence even if the level is only pending in this log, since another log may have activated it.
+	// Fence even if the feature level is only pending in this log, since another log may have activated it.
 	if n.host.BeginFence == nil || !n.log.levelsAt(n.log.last).Pending.Covers(LevelFences) {
 		return true, nil
 	}
@@ -70,9 +70,9 @@ func (n *Node) restsOnFences() bool {
 }
 
 // showsFences reports whether the log alone shows that the activation of LevelFences was committed. An uncommitted
-// activation may be lost, and the level withdrawn. A replica that has just started knows of no commit beyond its
-// snapshot, but each change of members or level proves that the previous change is committed. So a leader appends one
-// more such entry after the activation: see activateLevel.
+// activation may be lost, and the feature level withdrawn. A replica that has just started knows of no commit beyond
+// its snapshot, but each change of members or level proves that the previous change is committed. So a leader appends
+// one more such entry after the activation: see activateLevel.
 func (l *log) showsFences() bool {
 	return l.levelsAt(max(l.lastChange(), 1) - 1).Active.Covers(LevelFences)
 }

@@ -31,7 +31,8 @@ const (
 	namesFolder = 1 << 63
 )
 
-// NewBoot returns the boot of a host that starts in a folder. The folder is given by its hash, or as 0 if it is not known.
+// NewBoot returns the number that identifies one start of a host (its boot). The number combines a random value with
+// the hash of the host's data folder, which is 0 if the folder is not known.
 func NewBoot(folder, random uint64) uint64 {
 	if folder == 0 {
 		return random>>1 | 1
@@ -39,7 +40,8 @@ func NewBoot(folder, random uint64) uint64 {
 	return namesFolder | folder<<folderShift | random&(1<<(folderShift-1)-1)
 }
 
-// folderOf returns a value that is equal for the boots of one folder, or 0 for a boot that names no folder.
+// folderOf returns a value that is equal for the boots of one folder, or 0 for a boot (one start of a replica) that
+// names no folder.
 func folderOf(boot uint64) uint64 {
 	if boot&namesFolder == 0 {
 		return 0
@@ -77,8 +79,8 @@ func wasLeft(seat *backend.Seat, boot uint64, claimed backend.Standing, ticket b
 	return claimed == backend.Unproven && isElsewhere(seat, boot) && hasMissed(seat, ticket)
 }
 
-// hasMissed reports whether a seat record is later than the proof in a replica's ticket. After MeetRecovery a proof has
-// no term, so only the indexes are compared.
+// hasMissed reports whether a seat record is later than the proof in a replica's ticket (a replica's proof that its
+// store is the member's). After MeetRecovery a proof has no term, so only the indexes are compared.
 func hasMissed(seat *backend.Seat, ticket backend.Ticket) bool {
 	if ticket.Proof.Term == 0 {
 		return seat.Proof.Index > ticket.Proof.Index
@@ -103,8 +105,8 @@ func (n *Node) inheritRecord() {
 	}
 }
 
-// Inherits reports whether the ticket that inheritRecord took is not yet synced. Until it is, the replica appears stale
-// although it is not.
+// Inherits reports whether the ticket (a replica's proof that its store is the member's) that inheritRecord took is not
+// yet synced. Until it is, the replica appears stale although it is not.
 func (n *Node) Inherits() bool {
 	return n.standing == backend.Unproven && n.saveStanding == n.standing && n.saveTicket != n.ticket
 }

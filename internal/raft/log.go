@@ -232,7 +232,7 @@ func (l *log) membersEntry(upTo uint64) *backend.Entry {
 	return nil
 }
 
-// levelsAt returns the level state as of an index at or after the snapshot.
+// levelsAt returns the feature level state as of an index at or after the snapshot.
 func (l *log) levelsAt(index uint64) backend.Levels {
 	levels := l.snapshot.Levels
 	for i := range l.changes {

@@ -112,8 +112,8 @@ func (n *Node) ServesAlone() bool {
 }
 
 // MakeStale has the replica go on as if it had restarted on a disk that is known to be old: as a stale follower without
-// a ticket. It needs a new boot number, because a leader assumes that a boot's standing never falls, and because a
-// Rejoin for the former boot must not make the replica proven.
+// a ticket (a replica's proof that its store is the member's). It needs a new boot number, because a leader assumes
+// that a boot's standing never falls, and because a Rejoin for the former boot must not make the replica proven.
 func (n *Node) MakeStale(boot uint64) {
 	n.boot = boot
 	n.standing, n.ticket = backend.Stale, backend.Ticket{}

@@ -15,8 +15,8 @@ const (
 	permitHeld
 )
 
-// permitted reports whether the node holds a permit, and asks for one if it has none. If the owner refuses, the node
-// waits for GivePermit.
+// permitted reports whether the node holds a permit (a token that limits how many replicas campaign or wake at once),
+// and asks for one if it has none. If the owner refuses, the node waits for GivePermit.
 func (n *Node) permitted() bool {
 	switch {
 	case n.permit != permitLacking:
@@ -28,7 +28,7 @@ func (n *Node) permitted() bool {
 	return n.permit == permitHeld
 }
 
-// leaderFound cancels a pending request for a permit.
+// leaderFound cancels a pending request for a permit (a token that limits how many replicas campaign or wake at once).
 func (p *permit) leaderFound() {
 	if *p == permitWanted {
 		*p = permitLacking

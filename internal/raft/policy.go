@@ -50,8 +50,8 @@ func (n *Node) SetDamaged(damaged bool) { n.damaged = damaged }
 // SetProbation says whether the replica's state is not trusted yet. Such a replica is healthy, but it leads only if no other can.
 func (n *Node) SetProbation(onProbation bool) { n.onProbation = onProbation }
 
-// view describes the group to the policy. All of a host's nodes fill the same View, so it is valid only until the next call.
-// Every leader does this on every beat, so it sets each field in place, and copies no struct.
+// view describes the group to the policy. All of a host's nodes fill the same View, so it is valid only until the next
+// call. Every leader does this on every beat (slow tick), so it sets each field in place, and copies no struct.
 func (n *Node) view() *leadership.View {
 	v := &n.host.view
 	v.Group, v.Origin, v.Voters = &n.policy, n.origin(), (*voterSets)(n)

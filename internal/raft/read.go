@@ -46,7 +46,7 @@ func (a *asker) noteAnswer(question, index uint64) {
 
 // readRounds is a leader's state for confirming read indexes with rounds of heartbeats.
 type readRounds struct {
-	// current is the round that heartbeats now carry. It never falls within a boot.
+	// current is the round that heartbeats now carry. It never falls within a boot (one start of a replica).
 	current uint64
 	// waiting has the unanswered questions in their order of arrival, and so of their rounds.
 	waiting []question

@@ -27,7 +27,7 @@ import (
 // since a candidate of an earlier build holds none.
 
 // rollCall is the state of the roll call that a replica without a leader holds among its learners. Its probes are sent
-// in rounds, whose numbers rise within a boot.
+// in rounds, whose numbers rise within a boot (one start of a replica).
 type rollCall struct {
 	// round is the last round that was sent. beganAt is when the first was sent, and nextAt is the earliest time for
 	// the next.
@@ -62,15 +62,16 @@ func (c calledHost) outdoes(last backend.Position) bool {
 	return isLater(c.last, last)
 }
 
-// hasForgotten reports whether a learner that has a seat in this log has answered as stale, or as having no replica. It
-// may have been promoted and then erased, so its answer proves nothing. A learner without a seat cannot have been
-// promoted.
+// hasForgotten reports whether a learner that has a seat (the log's record of which store is the member's) in this log
+// has answered as stale, or as having no replica. It may have been promoted and then erased, so its answer proves
+// nothing. A learner without a seat cannot have been promoted.
 func (n *Node) hasForgotten(host backend.HostID) bool {
 	c := n.roll.hosts[host]
 	return (c.left || c.stale) && n.seat(host) != nil
 }
 
-// rollNumberShift is how many low bits of a probe's number hold the round. The boot is in the bits above.
+// rollNumberShift is how many low bits of a probe's number hold the round. The boot (one start of a replica) is in the
+// bits above.
 const rollNumberShift = 20
 
 // learners yields the hosts that a roll call asks.
@@ -104,7 +105,7 @@ func (n *Node) maySkip() bool {
 // objections returns what keeps a log that ends at last from being elected, given the roll call's answers from the
 // round since on. That is either a host which is still answering with a newer log, or the silent hosts if there are too
 // many. A host with a newer log counts as silent once it stops answering, or if it is unsure (see calledHost). So does
-// a host that has forgotten its seat.
+// a host that has forgotten its seat (the log's record of which store is the member's).
 func (n *Node) objections(last backend.Position, since uint64) (newer backend.HostID, silent []backend.HostID) {
 	for host := range n.learners {
 		switch c := n.roll.hosts[host]; {

@@ -351,9 +351,9 @@ func (n *Node) endSleep() {
 	s.asleep, s.owesWord, s.offer = false, false, 0
 }
 
-// keepOthersAwake runs on each beat of a node that is awake. A follower that misses its leader's heartbeats wakes that
-// leader. A replica that has stopped wakes every member, since its host's pulses would otherwise suggest that it still
-// serves.
+// keepOthersAwake runs on each beat (slow tick) of a node that is awake. A follower that misses its leader's heartbeats
+// wakes that leader. A replica that has stopped wakes every member, since its host's pulses would otherwise suggest
+// that it still serves.
 func (n *Node) keepOthersAwake(heartbeats bool) {
 	switch {
 	case !n.sleep.trusted:

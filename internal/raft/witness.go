@@ -38,8 +38,9 @@ type hearsay struct {
 	newest witness
 	// listensUntil is when a replica that has started unproven stops waiting for candidates with a newer log.
 	listensUntil time.Duration
-	// shown is the newest log that a candidate has reported in the present term, and shownBy is that candidate's boot.
-	// shown.at is when the candidate last seemed to have lost part of that log, or 0: see hasGoneBack.
+	// shown is the newest log that a candidate has reported in the present term, and shownBy is that candidate's boot
+	// (one start of a replica). shown.at is when the candidate last seemed to have lost part of that log, or 0: see
+	// hasGoneBack.
 	shown   witness
 	shownBy uint64
 }
@@ -72,13 +73,14 @@ func (s *hearsay) noteWitness(h *Host, host backend.HostID, last backend.Positio
 	}
 }
 
-// lacksWitnessedLog reports whether a log that ends at last is older than the log of s.witness, while that witness
-// still counts.
+// lacksWitnessedLog reports whether a log that ends at last is older than the log that another voter, s.witness, has
+// shown within the last election timeout.
 func (s *hearsay) lacksWitnessedLog(h *Host, last backend.Position) bool {
 	return isLater(s.witness.last, last) && !h.Elapsed(Timeout, s.witness.at)
 }
 
-// noteShown records the log that one boot of a candidate has reported, if it is the newest so far.
+// noteShown records the log that one boot (one start of a replica) of a candidate has reported, if it is the newest so
+// far.
 func (s *hearsay) noteShown(host backend.HostID, boot uint64, last backend.Position) {
 	if isLater(last, s.shown.last) {
 		s.shown, s.shownBy = witness{host: host, last: last}, boot
@@ -132,9 +134,10 @@ func (n *Node) missesNewerLog(last backend.Position) bool {
 // ListenAgain restarts the wait for candidates with a newer log, as if the replica had just started: see listenTime.
 func (n *Node) ListenAgain() { n.hearsay.listensUntil = n.host.In(listenTime) }
 
-// hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than the same boot of its sender has
-// already reported. Within a term, a log that ends in that term is truncated only to remove a Rejoin. So either the
-// message is late, and can be refused at no cost, or the sender's machine was restored together with its memory.
+// hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than the same boot (one start of a
+// replica) of its sender has already reported. Within a term, a log that ends in that term is truncated only to remove
+// a Rejoin. So either the message is late, and can be refused at no cost, or the sender's machine was restored together
+// with its memory.
 func (n *Node) hasGoneBack(m *Message, last backend.Position) bool {
 	if m.Type == MsgPreVote && last.Term == n.term {
 		n.hearsay.noteShown(m.From, m.Boot, last)

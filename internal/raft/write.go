@@ -10,7 +10,8 @@ import (
 type durability struct {
 	versions versions
 	floor    floor
-	// The next write stores these, and they become the node's standing and ticket once that write is synced.
+	// The next write stores these, and they become the node's standing (whether the disk is known to be current) and
+	// ticket once that write is synced.
 	saveStanding backend.Standing
 	saveTicket   backend.Ticket
 	// staleSince, unless 0, is the version of the state record that MakeStale created. Synced ignores the standings of
@@ -39,8 +40,8 @@ func (v *versions) noteSaved()                   { v.saved = v.latest }
 func (v *versions) noteSynced(version uint32)    { v.synced = version }
 func (v *versions) isSynced(version uint32) bool { return version <= v.synced }
 
-// floor is the level that this replica makes its store promise to support (pin), so that no release which lacks that
-// level opens the store. Always wanted >= saved >= pinned, and none of them ever falls.
+// floor is the feature level that this replica makes its store promise to support (pin), so that no release which lacks
+// that level opens the store. Always wanted >= saved >= pinned, and none of them ever falls.
 type floor struct {
 	// wanted is what the replica needs, saved is what it has asked the store for, and pinned is what is durable.
 	wanted, saved, pinned backend.Level
@@ -53,14 +54,14 @@ func (f *floor) noteSynced(level backend.Level) { f.pinned = level }
 
 // Write is what a node wants its owner to store.
 type Write struct {
-	// Pin, unless zero, is a level that the store must durably promise to support before Update is durable.
+	// Pin, unless zero, is a feature level that the store must durably promise to support before Update is durable.
 	Pin    backend.Level
 	Update backend.Update
 	// Supplanted means that another store has replaced this one, which must lose its acceptance before Update is
 	// durable: see folder.go.
 	Supplanted bool
-	// Ticketless means that the replica has no ticket, and so cannot tell whether the store that seems to supplant its
-	// own really came earlier.
+	// Ticketless means that the replica has no ticket (a replica's proof that its store is the member's), and so cannot
+	// tell whether the store that seems to supplant its own really came earlier.
 	Ticketless bool
 	// Receipt must be passed to Synced once Pin and Update are durable. Receipts must come back in order.
 	Receipt Receipt

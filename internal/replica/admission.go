@@ -20,7 +20,7 @@ type admission struct {
 	logged logged
 	// distance is the network time of a write ([raft.Node.Distance]), as of the last time that writes were dispatched.
 	distance time.Duration
-	// timedAt is the last beat in which the replica has sent echoes to measure its round trips.
+	// timedAt is the last beat (slow tick) in which the replica has sent echoes to measure its round trips.
 	timedAt uint64
 	// backlog is how long the oldest write had already waited, for example for a leader, when it began to wait only for
 	// a window. That time does not count as overload. While a group keeps up, no write gets older than this.
@@ -55,8 +55,8 @@ func (p *Proposal) insists() bool { return p.ambiguous || p.overdue }
 // isOverloaded reports whether the shard has lately refused a write as overload.
 func (s *Shard) isOverloaded() bool { return s.host.Now < s.host.OverloadedUntil }
 
-// isCrowded reports whether a flow is overloaded, and already queues the most that it then may: half of what it has in
-// flight.
+// isCrowded reports whether a group's writes of one size class are overloaded, and their queue is full. Under overload,
+// the queue may hold half as many bytes as are in flight.
 func (f *flow) isCrowded() bool {
 	return f.waits && f.replica.shard.host.Now < f.overloadedUntil && 2*f.pendingBytes > 3*f.window.inFlight()
 }
@@ -75,7 +75,8 @@ func (r *replica) hasRoom(c class) bool {
 	return shared <= limit/raft.BusyParts || used <= limit && r.pendingBytes <= limit/raft.ModestParts
 }
 
-// hasSmaller reports whether a write of a smaller class than a flow's may be held.
+// hasSmaller reports whether the replica has unanswered writes of a smaller size class than f's. Those writes may still
+// be queued.
 func (f *flow) hasSmaller() bool {
 	return slices.ContainsFunc(f.replica.flows[:f.class], func(f *flow) bool { return f != nil && f.pendingBytes > 0 })
 }
@@ -86,7 +87,8 @@ func (f *flow) noteOverload() {
 	f.replica.node.Strained(f.replica.onTheirWay())
 }
 
-// shed runs on each beat, and refuses the held writes that have queued for too long while other writes got through.
+// shed runs on each beat (slow tick), and refuses the held writes that have queued for too long while other writes got
+// through.
 func (r *replica) shed() {
 	s, overloaded := r.shard, false
 	for _, f := range r.flows {
@@ -132,9 +134,9 @@ func (r *replica) flightTime(p *Proposal) time.Duration {
 	return min(max(r.aim(), r.flow(p.class).window.shown.took), r.shard.config.RequestTimeout/2)
 }
 
-// shedBehindLeader runs on each beat. If the leader is overloaded, it refuses the requests that have waited too long
-// for this follower to catch up: reads, and writes that wait for a read index (see Proposal.barrier). The leader goes
-// at the pace of its quorum, so any other follower can fall seconds behind.
+// shedBehindLeader runs on each beat (slow tick). If the leader is overloaded, it refuses the requests that have waited
+// too long for this follower to catch up: reads, and writes that wait for a read index (see Proposal.barrier). The
+// leader goes at the pace of its quorum, so any other follower can fall seconds behind.
 func (r *replica) shedBehindLeader() {
 	if !r.node.LeaderIsOverloaded() {
 		return

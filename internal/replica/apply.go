@@ -56,7 +56,7 @@ type applyJob struct {
 	// results, reaches a limit: see read_turns.go.
 	overdue    atomic.Bool
 	largeBytes int
-	// queryingAt, unless 0, is the time of the first beat at which the job had answered a read.
+	// queryingAt, unless 0, is the time of the first beat (slow tick) at which the job had answered a read.
 	queryingAt time.Duration
 	// outcomes has one element for each of the winners.
 	outcomes  []machine.Outcome

@@ -8,10 +8,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// Every replica costs its shard some work in each beat, however idle its group is. If that work fills the time between
-// two beats, no reply comes in time, and the elections which follow only add to the work. So a shard bootstraps no new
-// group beyond a limit. It may still come to exceed the limit, through a repair or a shorter election timeout. Its
-// clock then slows down until the beats leave time for other work.
+// Every replica costs its shard some work in each beat (slow tick), however idle its group is. If that work fills the
+// time between two beats, no reply comes in time, and the elections which follow only add to the work. So a shard
+// bootstraps no new group beyond a limit. It may still come to exceed the limit, through a repair or a shorter election
+// timeout. Its clock then slows down until the beats leave time for other work.
 const (
 	// Per second of the election timeout, a shard runs up to pacedGroups without slowing its clock, and accepts up to
 	// mostGroups. It accepts leastGroups whatever the timeout.
@@ -27,8 +27,8 @@ const (
 // capacity returns how many groups the shard can run without slowing its clock.
 func (s *Shard) capacity() int { return int(pacedGroups * s.config.ElectionTimeout.Seconds()) }
 
-// takesNoGroup reports whether the shard refuses to bootstrap another group at the given level. Groups whose level lets
-// them sleep are bounded only by the host's Capacity.
+// takesNoGroup reports whether the shard refuses to bootstrap another group at the given level. Groups whose feature
+// level lets them sleep are bounded only by the host's Capacity.
 func (s *Shard) takesNoGroup(level backend.Level) bool {
 	crowded := len(s.ordered) >= max(leastGroups, int(mostGroups*s.config.ElectionTimeout.Seconds()))
 	return crowded && !level.Covers(raft.LevelSleep) || !s.config.Capacity.hasRoomAt(level)

@@ -27,7 +27,7 @@ type divergence struct {
 	stage divergenceStage
 	// failure is why the last attempt to quarantine the state has failed, or nil.
 	failure error
-	// sources, unless empty, are the only peers that may refill the replica.
+	// sources, unless empty, are the only peers from which the replica may get its state again.
 	sources []backend.HostID
 }
 
@@ -95,7 +95,8 @@ func Refill(sources []backend.HostID) Task {
 	}}
 }
 
-// dropOtherSources gives up an offer or a pull from a peer that may no longer refill the replica.
+// dropOtherSources gives up a snapshot that is offered by, or being fetched from, a peer that may no longer supply the
+// replica's state.
 func (r *replica) dropOtherSources() {
 	if may, _ := r.mayBeRepairedBy(r.offeredBy); !may {
 		r.peerOffer = nil

@@ -53,7 +53,7 @@ type flow struct {
 	// pendingBytes counts the flow's writes that have no answer yet.
 	pendingBytes int
 	// waits means that the last write that was tried found no room in a window. waitsFor is the shared window for which
-	// the flow is queued, if any.
+	// the flow (one group's writes of one size class) is queued, if any.
 	waits    bool
 	waitsFor *sharedWindow
 	// lastTurn is the value of windows.turns when this flow last sent a write.
@@ -84,7 +84,7 @@ type sharedWindow struct {
 	// inTurn is the value of sent after the last write that waited for its turn, and did not overtake the queue.
 	inTurn  int
 	waiting []*flow
-	// turn is the flow that has just been taken from waiting, and may send now.
+	// turn is the flow (one group's writes of one size class) that has just been taken from waiting, and may send now.
 	turn *flow
 }
 
@@ -99,7 +99,7 @@ type windows struct {
 	// turns counts the writes that were sent.
 	turns int
 	// bursts is how much this round has sent of each class, on all routes together. Its unit is the amount that gets
-	// through in one beat.
+	// through in one beat (slow tick).
 	bursts [classes]float64
 	// movedAt is when a write of any group last got through.
 	movedAt time.Duration
@@ -133,8 +133,8 @@ func (s *Shard) hasWindow(w *sharedWindow) bool {
 	return w.hasRoom(&s.wall, s.host.Limits.WindowBytes, w.distance) && (w.class == small || !s.diskQueuesFor(raft.Timeout))
 }
 
-// maySend is hasWindow, but also limits a round to the writes that get through in one beat. Where the processor is the
-// bottleneck, heartbeats are then still sent in time.
+// maySend is hasWindow, but also limits a round to the writes that get through in one beat (slow tick). Where the
+// processor is the bottleneck, heartbeats are then still sent in time.
 func (s *Shard) maySend(w *sharedWindow) bool { return s.hasWindow(w) && s.bursts[w.class] <= 1 }
 
 // renewBursts runs at the start of each round, and grants each class another beat's worth of writes. One large write
@@ -145,7 +145,8 @@ func (w *windows) renewBursts() {
 	}
 }
 
-// wantsRound reports whether some flow has room in its window, and waits only for the next round.
+// wantsRound reports whether some flow (one group's writes of one size class) has room in its window, and waits only
+// for the next round.
 func (s *Shard) wantsRound() bool { return slices.ContainsFunc(s.contended, s.hasWindow) }
 
 // flight records what a write in flight occupies in its flow's window and in the shared window. It is zero while the
@@ -167,9 +168,9 @@ func (r *replica) takeOff(p *Proposal) (_ flight, ok bool) {
 	}
 	w := &s.route(r.leader)[f.class]
 	w.distance = r.distance
-	// A flow with nothing in flight may overtake the queue by a few bytes, since the other flows may be slow for
-	// reasons of their own. A write that has been sent before may overtake too: it has had its turn, and can no longer
-	// be refused.
+	// A flow (one group's writes of one size class) with nothing in flight may overtake the queue by a few bytes, since
+	// the other flows may be slow for reasons of their own. A write that has been sent before may overtake too: it has
+	// had its turn, and can no longer be refused.
 	inTurn := s.maySend(w) && (len(w.waiting) == 0 || w.turn == f)
 	overtakes := f.window.inFlight() == 0 && w.sent+p.bytes <= max(w.inTurn, w.finished)+s.host.Limits.OvertakeBytes
 	if inTurn {
@@ -262,8 +263,8 @@ func (r *replica) land(f *flight, gotThrough bool) {
 
 func (f *flow) wait() { f.waits, f.replica.queues = true, true }
 
-// waitFor queues the flow for a shared window, ahead of the flows that have sent a write more recently. So a flow does
-// not lose its place when its writes are refused.
+// waitFor queues the flow (one group's writes of one size class) for a shared window, ahead of the flows that have sent
+// a write more recently. So a flow does not lose its place when its writes are refused.
 func (f *flow) waitFor(w *sharedWindow) {
 	if f.wait(); f.waitsFor == w {
 		return
@@ -275,7 +276,8 @@ func (f *flow) waitFor(w *sharedWindow) {
 	f.waitsFor, w.waiting = w, slices.Insert(w.waiting, at, f)
 }
 
-// callWaiting gives their turns to the flows that wait for a window, and to the replicas that wait for background work or a permit.
+// callWaiting gives their turns to the flows that wait for a window, and to the replicas that wait for background work
+// or a permit (a token that limits how many replicas campaign or wake at once).
 func (s *Shard) callWaiting() {
 	for i := 0; i < len(s.contended); {
 		w := s.contended[i]

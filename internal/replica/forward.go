@@ -36,8 +36,8 @@ type forwarder struct {
 	// ended, and open[i] says whether request finishedSeq+1+i is still pending.
 	finishedSeq uint64
 	open        []bool
-	// senders has the last attempt number that this leader has accepted from each follower's boot, in the term
-	// sendersTerm.
+	// senders has the last attempt number that this leader has accepted from each follower's boot (one start of a
+	// replica), in the term sendersTerm.
 	senders     []sender
 	sendersTerm uint64
 	// taken has the forwarded proposals that this leader has accepted, and has yet to answer.
@@ -104,9 +104,9 @@ func (r *replica) findForwarded(number uint64) (int, bool) {
 	})
 }
 
-// giveID gives a proposal a request id, whose client is this boot of the replica. A host's replicas may have the same
-// boot, and when keys move, the ids from two groups may end up in one session table. So the client id also depends on
-// the group.
+// giveID gives a proposal a request id, whose client is this boot (one start of a replica) of the replica. A host's
+// replicas may have the same boot, and when keys move, the ids from two groups may end up in one session table. So the
+// client id also depends on the group.
 func (r *replica) giveID(p *Proposal) {
 	r.open = append(r.open, true)
 	p.forward.seq = r.finishedSeq + uint64(len(r.open))

@@ -16,9 +16,9 @@ import (
 var ErrTooManyGroups = refusal(fmt.Sprintf("it holds as many replicas as Config.MaxReplicas allows, where each one below protocol level %d counts as %d",
 	raft.LevelSleep.Protocol, sleeplessWeight))
 
-// sleeplessWeight is how many replicas one counts as if its level does not let it sleep. Such replicas are limited by
-// the processor time of their heartbeats, and by the 65,536 heartbeats per connection that wire dialect 2 remembers.
-// Replicas that can sleep are limited by memory.
+// sleeplessWeight is how many replicas one counts as if its feature level does not let it sleep. Such replicas are
+// limited by the processor time of their heartbeats, and by the 65,536 heartbeats per connection that wire dialect 2
+// remembers. Replicas that can sleep are limited by memory.
 const sleeplessWeight = 4
 
 // Capacity counts the replicas of all of a host's shards.
@@ -29,7 +29,7 @@ type Capacity struct {
 	used atomic.Int64
 }
 
-// weight returns what a replica at some level counts for. The zero level stands for no replica.
+// weight returns what a replica at some feature level counts for. The zero level stands for no replica.
 func weight(level backend.Level) int64 {
 	switch {
 	case level == backend.Level{}:

@@ -21,7 +21,7 @@ type (
 	RequestID = machine.RequestID
 )
 
-// Supports returns the highest level that a release can read for a kind.
+// Supports returns the highest feature level that a release can read for a kind.
 func Supports(protocol uint16, kinds []Kind, name string) backend.Level {
 	level := backend.Level{Protocol: protocol, App: 1}
 	if k := findKind(kinds, name); k != nil {

@@ -11,8 +11,8 @@ const (
 	earlyParts = 2 * store.LogWorthCopying
 )
 
-// compactForMirror runs on each beat. It shortens the logs that a new mirror, which is the store's second backend, is
-// waiting to copy.
+// compactForMirror runs on each beat (slow tick). It shortens the logs that a new mirror, which is the store's second
+// backend, is waiting to copy.
 func (s *Shard) compactForMirror() {
 	for _, g := range s.store.WantsCompacted() {
 		if r := s.replicas[g]; r != nil && (!r.alive() || r.compactForMirror()) {
@@ -21,8 +21,8 @@ func (s *Shard) compactForMirror() {
 	}
 }
 
-// compactForMirror takes the next step in shortening the replica's log for a new mirror. It reports whether the log is
-// as short as is worthwhile.
+// compactForMirror takes the next step in compacting the replica's log, so that a migration to another backend has less
+// to copy. It reports whether the log is as short as is worthwhile.
 func (r *replica) compactForMirror() (done bool) {
 	current := *r.node.Snapshot()
 	r.shard.touch(r)

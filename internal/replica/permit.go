@@ -40,7 +40,8 @@ type permitHolder struct {
 	permittedAt time.Duration
 	// ledThen means that the replica led when it got that permit, which is therefore for a transfer.
 	ledThen bool
-	// inLine says which queues the replica is in. It may no longer need a permit when its turn comes.
+	// inLine says which queues the replica is in. It may no longer need a permit (a token that limits how many replicas
+	// campaign or wake at once) when its turn comes.
 	inLine [lines]bool
 	// searchedInVain means that the replica's last permit expired before it had found a leader.
 	searchedInVain bool
@@ -53,7 +54,8 @@ func (r *replica) joinLine(l line) {
 	}
 }
 
-// campaignLine returns the queue in which the replica waits for a permit to campaign, or to transfer its leadership.
+// campaignLine returns the queue in which the replica waits for a permit (a token that limits how many replicas
+// campaign or wake at once) to campaign, or to transfer its leadership.
 func (r *replica) campaignLine() line {
 	switch {
 	case r.inUse():
@@ -82,7 +84,8 @@ func (r *replica) managePermit() {
 	}
 }
 
-// isThrough reports whether a replica that has a leader has done the work that its permit was for.
+// isThrough reports whether a replica that has a leader has done the work that its permit (a token that limits how many
+// replicas campaign or wake at once) was for.
 func (r *replica) isThrough() bool {
 	if r.inUse() {
 		gaveWay := r.ledThen && !r.node.Leads() // It must not wait for its own state machine, which may be why it went.
@@ -91,8 +94,8 @@ func (r *replica) isThrough() bool {
 	return r.node.Asleep() || !r.maySleep() && r.node.CaughtUp()
 }
 
-// expirePermit runs on each beat, and takes back a permit that has been held for too long. So groups that make no
-// progress, for example for lack of a quorum, do not hold up the others.
+// expirePermit runs on each beat (slow tick), and takes back a permit that has been held for too long. So groups that
+// make no progress, for example for lack of a quorum, do not hold up the others.
 func (r *replica) expirePermit() {
 	if r.permit == noLine {
 		return
@@ -134,7 +137,8 @@ func (r *replica) takePermit(l line) {
 	r.shard.permits.held[r.permit]++
 }
 
-// askPermit gives a replica a permit if one is free, and nobody waits for it.
+// askPermit gives a replica a permit (a token that limits how many replicas campaign or wake at once) if one is free,
+// and nobody waits for it.
 func (s *Shard) askPermit(group backend.GroupID) bool {
 	r := s.replicas[group]
 	l := r.campaignLine()
@@ -172,8 +176,8 @@ type asker struct {
 	floodsUntil   time.Duration
 }
 
-// A peer counts as flooding if it sends more than floodFactor times Limits.Permits pre-votes in one beat. Only one in
-// floodShare of its pre-votes is then answered.
+// A peer counts as flooding if it sends more than floodFactor times Limits.Permits pre-votes in one beat (slow tick).
+// Only one in floodShare of its pre-votes is then answered.
 const floodFactor, floodShare = 8, 61
 
 // ignoresPreVote counts a pre-vote, and reports whether to leave it unanswered because its sender is flooding. A

@@ -14,7 +14,7 @@ import (
 // It may still win an election, since it may have the only log that can. It then holds all requests, and transfers its leadership at once.
 // If no trusted replica can take over, the group waits for one: see journal/limits/impossible-to-serve-without-a-trusted-state.md.
 
-// BeginProbation puts the replicas of some kinds on probation.
+// BeginProbation puts the replicas of some kinds on probation (with a state that is not yet verified).
 func (s *Shard) BeginProbation(kinds []string) {
 	s.config.Probation = kinds
 	for _, r := range s.ordered {
@@ -50,8 +50,8 @@ func SetProbation(on bool) Task {
 	}}
 }
 
-// judgeProbation updates whether the replica is on probation. A group's only member never is, since the group has no
-// other state to trust.
+// judgeProbation updates whether the replica is on probation (with a state that is not yet verified). A group's only
+// member never is, since the group has no other state to trust.
 func (r *replica) judgeProbation() {
 	c := &r.shard.config
 	r.onProbation = (slices.Contains(c.Probation, r.kind) || slices.Contains(c.ProbationGroups, r.group)) && len(r.node.Members()) != 1

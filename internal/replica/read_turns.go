@@ -43,8 +43,8 @@ type costlyReads struct {
 	large map[uint32]bool
 	// lastTurn is how many reads the last job answered. The next job is given about twice as many costly reads.
 	lastTurn int
-	// answered counts the costly reads that were answered since the last beat. Until overloadedUntil, only allowance
-	// more are admitted before the next beat.
+	// answered counts the costly reads that were answered since the last beat (slow tick). While the overload lasts,
+	// which is until overloadedUntil, allowance is how many more may be admitted before the next beat.
 	answered, allowance     int
 	usedAt, overloadedUntil time.Duration
 }
@@ -152,8 +152,8 @@ func (r *replica) cutQueriesShort() {
 	}
 }
 
-// paceReads runs on each beat. It cuts a long job short, refuses the reads that have queued for too long, and sets how
-// many costly reads the next beat admits.
+// paceReads runs on each beat (slow tick). It cuts a long job short, refuses the reads that have queued for too long,
+// and sets how many costly reads the next beat admits.
 func (r *replica) paceReads() {
 	h, c := &r.shard.host, r.costlyReads
 	r.cutQueriesShort()

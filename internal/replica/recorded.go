@@ -145,8 +145,9 @@ func (r *replica) resumeGivenUp(next backend.Incarnation) {
 }
 
 // checkRecord runs before every step of a recovered replica, and refuses its waiting requests if the recovery is not on
-// record. A survivor counts as stale until its new ticket is synced, so it may have admitted requests meanwhile without
-// the record stopping it. It leads only after that sync, and no request may still be waiting when it does.
+// record. A survivor counts as stale until its new ticket (a replica's proof that its store is the member's) is synced,
+// so it may have admitted requests meanwhile without the record stopping it. It leads only after that sync, and no
+// request may still be waiting when it does.
 func (r *replica) checkRecord() {
 	if r.node.Incarnation().Epoch() == 0 || !r.alive() {
 		return

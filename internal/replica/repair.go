@@ -33,7 +33,7 @@ type repair struct {
 	peerNeeds uint64
 }
 
-// pollDamage runs on each beat, and tells the replicas what the store cannot read.
+// pollDamage runs on each beat (slow tick), and tells the replicas what the store cannot read.
 func (s *Shard) pollDamage() {
 	before := s.damaged
 	s.damaged = nil

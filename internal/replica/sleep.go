@@ -93,9 +93,9 @@ func (s *Shard) review() {
 	}
 }
 
-// heedAlarm queues a sleeping replica for a permit to wake, if it has a reason to. The reason may be gone by its turn.
-// A replica that has lost its leader or its quorum wakes at once, so that it stops reporting that leader, and then
-// waits for a permit to campaign.
+// heedAlarm queues a sleeping replica for a permit (a token that limits how many replicas campaign or wake at once) to
+// wake, if it has a reason to. The reason may be gone by its turn. A replica that has lost its leader or its quorum
+// wakes at once, so that it stops reporting that leader, and then waits for a permit to campaign.
 func (r *replica) heedAlarm() {
 	switch r.node.Alarm() {
 	case raft.NoAlarm:

@@ -108,7 +108,7 @@ func (r *replica) inUse() bool { return r.hasRequests() || r.shard.host.Now < r.
 
 func (r *replica) hasRequests() bool { return r.pendingBytes > 0 || len(r.tasks) > 0 }
 
-// idle reports whether the replica can wait for the next beat.
+// idle reports whether the replica can wait for the next beat (slow tick).
 func (r *replica) idle() bool { return r.node.Idle() && len(r.tasks) == 0 && !r.seeksSuccessor() }
 
 // hasTimers reports whether anything but the protocol needs the replica to be ticked.
@@ -154,7 +154,8 @@ func (r *replica) schedule() {
 	}
 }
 
-// restsOn reports whether a beat or a heartbeat has left an idle replica unchanged, so that it need not be advanced.
+// restsOn reports whether a beat (slow tick) or a heartbeat has left an idle replica unchanged, so that it need not be
+// advanced.
 func (r *replica) restsOn() bool {
 	return r.onlyBeats && r.node.Leader() == r.leader && r.node.Term() == r.term && r.node.Rest()
 }
@@ -212,7 +213,8 @@ func (s *Shard) nextTimer() time.Duration {
 	return next
 }
 
-// beat does the shard's own work of a beat, and begins the sweeps.
+// beat runs the event loop's periodic work, once in each tenth of an election timeout, and begins the passes that tick
+// its replicas.
 func (s *Shard) beat() {
 	h := &s.host
 	s.nextBeat = h.In(raft.Beat)

@@ -99,14 +99,16 @@ func (q *Inquiry) Unanswered() []backend.HostID { return q.unanswered }
 // Heard returns how many hosts have answered, and how many were asked.
 func (q *Inquiry) Heard() (heard, all int) { return len(q.heard), len(q.start.Known) }
 
-// Keepers returns how many keepers have answered, and how many there are.
+// Keepers returns how many of the hosts that track this store's progress (its keepers) have answered, and how many
+// there are.
 func (q *Inquiry) Keepers() (heard, all int) {
 	return countFunc(q.keepers, func(host backend.HostID) bool { return q.heard[host] }), len(q.keepers)
 }
 
 // MeetsFences reports whether enough hosts have answered that a disk which was copied before any fence would have been
 // shown to be old. It counts against the roster on the disk. A host of the roster that has since been retired counts as
-// silent. So does each host that has joined unseen, since it may have become a keeper.
+// silent. So does each host that has joined unseen, since it may have become a keeper (a host that tracks how far
+// another's store has come).
 func (q *Inquiry) MeetsFences() bool {
 	roster, missing := len(q.start.Roster)+1, len(q.missing)+q.unseen
 	silentPeers := countFunc(q.unanswered, func(host backend.HostID) bool { return q.start.Peers[host] })

@@ -9,7 +9,7 @@ import (
 
 // A host's peers share its groups, so they are often restored from a backup together with it. The host therefore also
 // reports its points to its keepers, which are chosen from all the hosts that it knows. A host that starts without a
-// watermark asks every known host, which includes its keepers.
+// sync watermark asks every known host, which includes its keepers.
 
 // spareKeepers is the least number of a host's keepers that have answered once its start has all the answers that it
 // waits for.
@@ -28,7 +28,8 @@ func Keepers(self backend.HostID, known []backend.HostID) []backend.HostID {
 const relays = 3
 
 // Relays returns the hosts that ask on behalf of a starting host, which may be one of them. Hosts that know the same
-// fleet choose the same relays. There are none in a fleet so small that every host is a keeper.
+// fleet choose the same relays. There are none in a fleet so small that every host is a keeper (a host that tracks how
+// far another's store has come).
 func Relays(self backend.HostID, known []backend.HostID) []backend.HostID {
 	if len(known) < LargeFleet {
 		return nil

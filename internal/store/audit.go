@@ -15,8 +15,8 @@ import (
 // Verification is documented in package status.
 type Verification = status.StoreVerification
 
-// VerifyOffline reads all of a stopped store's authority, and checks every checksum. It also compares the mirror with
-// the authority, in all that the two should have in common.
+// VerifyOffline reads all of a stopped store's authority, and checks every checksum. It also compares the mirror
+// backend with the authoritative backend, in all that the two should have in common.
 func VerifyOffline(o Options) (v Verification, err error) {
 	err = view(o, func(s *Store) error {
 		if err := s.checkLogEnd(s.authority.Sequence()); err != nil {
@@ -46,8 +46,8 @@ func VerifyOffline(o Options) (v Verification, err error) {
 	return v, err
 }
 
-// checkLaggingMirror distinguishes a mirror that has lost data, which is an error, from one that has yet to catch up.
-// The latter holds valid, if older, replicas, and no witness says that it was synced for each batch.
+// checkLaggingMirror distinguishes a mirror backend that has lost data, which is an error, from one that has yet to
+// catch up. The latter holds valid, if older, replicas, and no witness says that it was synced for each batch.
 func (s *Store) checkLaggingMirror() error {
 	readable, err := readableParts(s.follower)
 	if err != nil {
@@ -67,7 +67,7 @@ func (s *Store) checkLaggingMirror() error {
 	return nil
 }
 
-// audit reads all of the authority from the device, and compares it with a.mirror if that is set.
+// audit reads all of the authoritative backend from the device, and compares it with a.mirror if that is set.
 func (s *Store) audit(a audit) (Verification, error) {
 	r := s.current()
 	v, places := Verification{Authority: r.Authority.Backend, Groups: len(s.opened)}, []record.Place{r.Authority}
@@ -89,8 +89,8 @@ func (s *Store) audit(a audit) (Verification, error) {
 	return v, nil
 }
 
-// audit is the offline counterpart of verify.go. It cannot repair the mirror first, so it
-// compares only what the two must have in common.
+// audit is the offline counterpart of verify.go. It cannot repair the mirror backend first, so it compares only what
+// the two must have in common.
 type audit struct {
 	authority, mirror backend.Source // the mirror may be nil
 	records           []backend.Replica
@@ -157,7 +157,7 @@ func (a *audit) group(ours *backend.Replica) error {
 	return nil
 }
 
-// overlap returns up to which index, and for how many chunks, the mirror must equal the authority.
+// overlap returns up to which index, and for how many chunks, the mirror backend must equal the authoritative backend.
 func (a *audit) overlap(ours *backend.Replica) (agreed uint64, chunks int, err error) {
 	if a.inStep {
 		return ours.Last, ours.Snapshot.Chunks(), nil

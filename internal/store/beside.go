@@ -29,7 +29,8 @@ const (
 type sideBySide struct {
 	// offer is where the log's next sync finds a copy to save along with it.
 	offer *copyOffer
-	// patience is what is left of mostPatience, and apart is how many more copies go to the second thread.
+	// patience is how much more the copies may delay the log's thread, out of mostPatience, before a second thread
+	// takes them over. apart is how many more copies that second thread saves before the log's thread tries again.
 	patience time.Duration
 	apart    int
 	// jobs and done are the channels to and from the second thread's goroutine, once that exists.
@@ -80,7 +81,9 @@ func (b *sideBySide) save(batchCopy disk.Write, log func() error) error {
 		saved.delay = time.Since(began)
 	case saved = <-b.offer.saved:
 	}
-	// Each delay counts for a quarter of mostPatience at most, so that one stall of the disk cannot use all of it.
+	// b.patience is a budget for how long saving the copy on this thread may delay the log. Once it is spent, a second
+	// thread saves the copies. Each delay is charged a quarter of the full budget at most, so that one stall of the
+	// disk cannot use all of it.
 	if b.patience = min(b.patience+worthAThread-min(saved.delay, mostPatience/4), mostPatience); b.patience < 0 {
 		b.patience, b.apart = 0, apartBatches
 	}

@@ -23,8 +23,8 @@ const (
 	LogWorthCopying = 16
 	// compactionPatience is how long the mirror waits while no replica answers or writes a snapshot.
 	compactionPatience = 30 * time.Second
-	// shortcutRest is the pause between two requests for compaction on behalf of a rollback mirror that has fallen
-	// behind.
+	// shortcutRest is the pause between two requests for compaction on behalf of a rollback mirror backend that has
+	// fallen behind.
 	shortcutRest = 5 * time.Second
 )
 
@@ -36,7 +36,7 @@ type compaction struct {
 	latest time.Duration
 }
 
-// askForCompaction asks the groups to compact whose logs the mirror would have to copy from the beginning.
+// askForCompaction asks the groups to compact whose logs the mirror backend would have to copy from the beginning.
 func (m *mirror) askForCompaction() {
 	s := m.s
 	if !s.options.Compacts {
@@ -75,8 +75,8 @@ func (m *mirror) considerShortcut(now time.Duration, left backlog) {
 	}
 }
 
-// WantsCompacted returns the groups that should compact their logs because those are about to be copied to a mirror, in
-// order. Each is copied once [Store.Compacted] has been called for it.
+// WantsCompacted returns the groups that should compact their logs because those are about to be copied to a mirror
+// backend, in order. Each is copied once [Store.Compacted] has been called for it.
 func (s *Store) WantsCompacted() []backend.GroupID {
 	s.mu.Lock()
 	defer s.mu.Unlock()

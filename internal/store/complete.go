@@ -20,7 +20,7 @@ import (
 // verdictTime is how long the result of a check stays valid for a deletion that polls for it.
 const verdictTime = 30 * time.Second
 
-// scope says how much of the authority a check reads.
+// scope says how much of the authoritative backend a check reads.
 type scope int
 
 const (
@@ -30,10 +30,11 @@ const (
 
 var errChecking = errors.New("the authority is being checked")
 
-// check is one check of the authority. It is under Store.mu, and its fields never change once done is closed.
+// check is one check of the authoritative backend. It is under Store.mu, and its fields never change once done is
+// closed.
 type check struct {
 	scope scope
-	// urgent means that the check is not paced, since a full disk is waiting for the mirror to be deleted.
+	// urgent means that the check is not paced, since a full disk is waiting for the mirror backend to be deleted.
 	urgent bool
 	done   chan struct{}
 
@@ -58,8 +59,8 @@ type checks struct {
 	next *check
 	// clearing is the check that must pass before the store deletes another copy by itself, or nil.
 	clearing *check
-	// fault says why a start could not open the instance whose id is faulty. It stays until a later check passes, and
-	// the next check is due at retryAt.
+	// fault says why a start could not open the backend instance whose id is faulty. It stays until a later check
+	// passes, and the next check is due at retryAt.
 	fault            error
 	faulty           uint64
 	retryAt, backoff time.Duration
@@ -93,8 +94,8 @@ const (
 // rereading is an instance's function from [backend.Rereader], or nil until that is first needed.
 type rereading func(maxBytes int) (bytes int, done bool, err error)
 
-// rereadSome does one step of verifying the files that only the instance's next Open would read. The last step checks
-// that its open files still have their names. The caller holds i.tidying.
+// rereadSome does one step of verifying the files that only the backend instance's next Open would read. The last step
+// checks that its open files still have their names. The caller holds i.tidying.
 func (i *instance) rereadSome(next *rereading, maxBytes int) (bytes int, done bool, err error) {
 	if rereader, ok := i.Backend.(backend.Rereader); ok {
 		if *next == nil {
@@ -161,8 +162,8 @@ func (s *Store) prepareDeletion() *check {
 	return s.checks.clearing
 }
 
-// clearDeletion returns nil once the authority has been found complete, so that the store may delete another copy by
-// itself. It returns errChecking while that check runs.
+// clearDeletion returns nil once the authoritative backend has been found complete, so that the store may delete
+// another copy by itself. It returns errChecking while that check runs.
 func (s *Store) clearDeletion() error {
 	s.mu.Lock()
 	if known := s.knownFault(); known != nil {
@@ -183,8 +184,8 @@ func (s *Store) clearDeletion() error {
 	return err
 }
 
-// evictionAwaitsCheck reports whether the mirror is to be deleted because the disk is full, and only a check of the
-// authority is still awaited.
+// evictionAwaitsCheck reports whether the mirror backend is to be deleted because the disk is full, and only a check of
+// the authoritative backend is still awaited.
 func (s *Store) evictionAwaitsCheck() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -192,7 +193,7 @@ func (s *Store) evictionAwaitsCheck() bool {
 	return c != nil && c.urgent && !c.ended()
 }
 
-// knownFault returns damage that the authority is known to have, or nil. It needs mu.
+// knownFault returns damage that the authoritative backend is known to have, or nil. It needs mu.
 func (s *Store) knownFault() error {
 	if damage := s.knownDamage(); len(damage) > 0 {
 		return damage[0].Err
@@ -200,7 +201,7 @@ func (s *Store) knownFault() error {
 	return s.startFault()
 }
 
-// startFault returns the known reason why a restart could not open the authority, or nil. It needs mu.
+// startFault returns the known reason why a restart could not open the authoritative backend, or nil. It needs mu.
 func (s *Store) startFault() error {
 	if s.authority == nil || s.authority.id != s.checks.faulty {
 		return nil
@@ -208,8 +209,8 @@ func (s *Store) startFault() error {
 	return s.checks.fault
 }
 
-// checkStep does one step of checking the authority, and reports whether there was one. It has
-// a goroutine to itself, so that a mirror that hangs cannot hold up its own deletion.
+// checkStep does one step of checking the authoritative backend, and reports whether there was one. It has a goroutine
+// to itself, so that a mirror that hangs cannot hold up its own deletion.
 func (s *Store) checkStep() bool {
 	s.checkMu.Lock()
 	defer s.checkMu.Unlock()
@@ -268,8 +269,9 @@ func (s *Store) checkSome(c *checking, stride int) (bytes int, done bool, err er
 	return s.checkPiece(c)
 }
 
-// leaveMemory checks STORE, and evicts the authority from the page cache, so that the check reads from the device. It
-// does not flush the backend, since a flush may wait for the space of a mirror whose deletion waits for this check.
+// leaveMemory checks STORE, and evicts the authoritative backend from the page cache, so that the check reads from the
+// device. It does not flush the backend, since a flush may wait for the space of a mirror whose deletion waits for this
+// check.
 func (s *Store) leaveMemory(c *checking) error {
 	if err := s.amend(s.unlessRecordReads); err != nil {
 		return err

@@ -40,8 +40,8 @@ const (
 // batchCopy is the content of one of the two files: a copy of a batch, or a stamp.
 type batchCopy struct {
 	backend.Batch
-	// wayBack is the id of the rollback mirror that also syncs this batch, and relies on this file in place of a stamp
-	// of its own. It is 0 if there is none.
+	// wayBack is the id of the rollback mirror backend that also syncs this batch, and relies on this file in place of
+	// a stamp of its own. It is 0 if there is none.
 	wayBack uint64
 	// stamp means that the batch was synced before this was written, and that its updates are left out.
 	stamp bool
@@ -109,7 +109,7 @@ func readUpdate(in *field.Reader) backend.Update {
 	return u
 }
 
-// copyPaths names the two copy files of an instance. The first is for even sync numbers.
+// copyPaths names the two copy files of a backend instance. The first is for even sync numbers.
 type copyPaths [2]string
 
 func copyPathsOf(p record.Place, storeDir string) copyPaths {
@@ -126,7 +126,7 @@ func (paths copyPaths) remove(fsys disk.FS) error {
 	return ignoreAbsent(fsys.SyncDir(filepath.Dir(paths[0])))
 }
 
-// removeCopies deletes the copy files of an instance that has been deleted.
+// removeCopies deletes the copy files of a backend instance that has been deleted.
 func (s *Store) removeCopies(p record.Place) error {
 	if !s.current().KeepsCopies() {
 		return nil
@@ -150,7 +150,8 @@ func (s *Store) readCopies(authority record.Place) (copies lastCopies) {
 	return copies
 }
 
-// copier writes an instance's copy files while that instance is the authority. Only the writer uses it then.
+// copier writes a backend instance's copy files while that instance is the authoritative backend. Only the writer uses
+// it then.
 type copier struct {
 	fs        disk.FS
 	paths     copyPaths
@@ -163,9 +164,9 @@ type copier struct {
 	beside sideBySide
 }
 
-// open creates the two files, or empties them. Everything that they held must already be synced in the authority, and
-// counted in STORE. They are emptied so that a copy which a start could not read cannot reappear after its sync number
-// has been given to another batch.
+// open creates the two files, or empties them. Everything that they held must already be synced in the authoritative
+// backend, and counted in STORE. They are emptied so that a copy which a start could not read cannot reappear after its
+// sync number has been given to another batch.
 func (c *copier) open(roomIsShort bool) (err error) {
 	if c.files[1] != nil {
 		return nil
@@ -222,8 +223,8 @@ func (c *copier) save(content batchCopy) error {
 	return c.noteSize(content.Sequence, c.prepare(content).Save())
 }
 
-// stamp records that a batch has been synced by the authority, and also by the mirror with the id wayBack, unless that
-// is 0.
+// stamp records that a batch has been synced by the authoritative backend, and also by the mirror backend with the id
+// wayBack, unless that is 0.
 func (c *copier) stamp(sequence, wayBack uint64) error {
 	return c.save(batchCopy{Batch: backend.Batch{Sequence: sequence}, wayBack: wayBack, stamp: true})
 }

@@ -44,9 +44,9 @@ func (m *mirror) considerSprint(now time.Duration, left, done int64) {
 	if s.steppedAt = now; judging && now < s.judgedAt+strainInterval {
 		return
 	}
-	// The mirror counts as gaining if its backlog has shrunk by a quarter of the work that it has done. Any less could
-	// take forever. The rereading of the files that only a start reads is not in left. It counts as a gain, except for
-	// the part that the new writes have caused.
+	// The mirror backend counts as gaining if its backlog has shrunk by a quarter of the work that it has done. Any
+	// less could take forever. The rereading of the files that only a start reads is not in left. It counts as a gain,
+	// except for the part that the new writes have caused.
 	reread := m.approach.rereadBytes
 	work, gain := done-s.done, s.left-left+max(reread-s.reread-2*s.logged, 0)
 	// The backlog is only an estimate, and may grow by itself. Less credit helps only if the new writes are a real part

@@ -9,15 +9,16 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
-// cut is the end of a mirror's log that a stale offline rollback is about to drop, from the index first on.
+// cut is the end of a mirror backend's log that a stale offline rollback is about to drop, from the index first on.
 type cut struct {
 	backend.Replica
 	first uint64
 }
 
 // setCutsAside durably quarantines the entries that are about to be cut, in one new file. Nobody has verified those
-// entries, but the operator may be rolling back because the authority is damaged, and they are then the last copies on
-// this host. If there is no space for the file, it succeeds only if the authority is shown to have the entries too.
+// entries, but the operator may be rolling back because the authoritative backend is damaged, and they are then the
+// last copies on this host. If there is no space for the file, it succeeds only if the authority is shown to have the
+// entries too.
 func (s *Store) setCutsAside(cuts []cut) error {
 	if len(cuts) == 0 {
 		return nil
@@ -58,8 +59,9 @@ func (s *Store) writeCuts(w io.Writer, cuts []cut) error {
 	return out.Flush()
 }
 
-// authorityHolds reads the authority from the device. It returns nil if the authority is not an old copy, and all that
-// it has of the groups in cuts is intact. The mirror then has no acknowledged write that the authority lacks.
+// authorityHolds reads the authoritative backend from the device. It returns nil if the authority is not an old copy,
+// and all that it has of the groups in cuts is intact. The mirror backend then has no acknowledged write that the
+// authority lacks.
 func (s *Store) authorityHolds(cuts []cut) error {
 	p := s.current().Authority
 	if err := disk.EvictAll(s.fs, p.Dir(s.options.Dir)); err != nil {

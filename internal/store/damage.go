@@ -27,7 +27,7 @@ const (
 	repairPatience = time.Minute
 )
 
-// Damage is a snapshot or an entry that the authority should have, and cannot read.
+// Damage is a snapshot or an entry that the authoritative backend should have, and cannot read.
 type Damage struct {
 	Group backend.GroupID
 	// Index is that of the entry, or of the snapshot.
@@ -119,8 +119,8 @@ func (i *instance) Reclaim() (more bool, err error) {
 	return more, err
 }
 
-// suspect queues a piece to be read again, and reports whether i is the authority. A failed read of the mirror is left
-// to the mirror's verification.
+// suspect queues a piece to be read again, and reports whether i is the authoritative backend. A failed read of the
+// mirror backend is left to the mirror's verification.
 func (s *Store) suspect(i *instance, p piece, cause error) bool {
 	checkAt := s.options.Now()
 	if errors.Is(cause, syscall.EIO) {
@@ -139,7 +139,8 @@ func (s *Store) suspect(i *instance, p piece, cause error) bool {
 	return true
 }
 
-// newSuspect returns a suspect for a piece, or nil if the authority no longer needs to have that piece. It needs mu.
+// newSuspect returns a suspect for a piece, or nil if the authoritative backend no longer needs to have that piece. It
+// needs mu.
 func (s *Store) newSuspect(p piece, checkAt time.Duration) *suspect {
 	if a := s.ledger.groups[p.group]; a != nil {
 		if c := (&suspect{piece: p, account: a, rewrites: a.rewrites, failedAt: s.options.Now(), checkAt: checkAt}); s.stores(c) {
@@ -156,7 +157,7 @@ func (c *suspect) repeats(other *suspect) bool {
 		(c.blob != 0 || other.damage == nil || c.first >= other.first)
 }
 
-// stores reports whether the authority should still hold any part of a suspect. It needs mu.
+// stores reports whether the authoritative backend should still hold any part of a suspect. It needs mu.
 func (s *Store) stores(c *suspect) bool {
 	a := s.ledger.groups[c.group]
 	switch {
@@ -174,7 +175,7 @@ func (s *Store) liveSuspects() []*suspect {
 	return s.damage.suspects
 }
 
-// Damage returns all that the authority is known to be unable to read. It never waits for I/O.
+// Damage returns all that the authoritative backend is known to be unable to read. It never waits for I/O.
 func (s *Store) Damage() []Damage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -190,7 +191,7 @@ func (s *Store) knownDamage() (all []Damage) {
 	return all
 }
 
-// suspected wraps the error of a failed read of the authority, whose data is now a suspect.
+// suspected wraps the error of a failed read of the authoritative backend, whose data is now a suspect.
 type suspected struct {
 	error
 	group backend.GroupID
@@ -198,9 +199,9 @@ type suspected struct {
 
 func (e suspected) Unwrap() error { return e.error }
 
-// awaitsRepair reports whether err is from a read of the authority that is worth repeating shortly, because the damage
-// may be repaired. An offline tool has no replica to repair anything, so it waits only to learn whether the failure
-// lasts.
+// awaitsRepair reports whether err is from a read of the authoritative backend that is worth repeating shortly, because
+// the damage may be repaired. An offline tool has no replica to repair anything, so it waits only to learn whether the
+// failure lasts.
 func (s *Store) awaitsRepair(err error) bool {
 	e, ok := errors.AsType[suspected](err)
 	if !ok {

@@ -20,9 +20,9 @@ import (
 // (reconcile.go), and is attached again. The writer does more to keep a rollback mirror attached: see way_back.go.
 
 const (
-	// mirrorPatience is the longest that the writer waits at a stretch for a mirror that no earlier release needs. For
-	// a new mirror that is about to be switched to, the limit is firstPatience. In the long run the writer spends at
-	// most half of its time waiting for either.
+	// mirrorPatience is the longest that the writer waits at a stretch for a mirror backend that no earlier release
+	// needs. For a new mirror that is about to be switched to, the limit is firstPatience. In the long run the writer
+	// spends at most half of its time waiting for either.
 	mirrorPatience = 250 * time.Millisecond
 	// unfeltWait is the part of each wait that is too short to count towards those limits.
 	unfeltWait = time.Millisecond
@@ -33,22 +33,23 @@ var (
 	errLacksSnapshot = errors.New("it lacks a snapshot")
 )
 
-// attachment is one period during which the writer writes to the mirror too.
+// attachment is one period during which the writer writes to the mirror backend too.
 type attachment struct {
 	mirror         *instance
 	pair           uint64 // see record.Record.Pair
 	mayHaveWitness bool
 
-	// credit is how much longer the writer was willing to wait for the mirror, as of waitedUntil. It refills over time,
-	// up to patience. Only the writer uses these fields.
+	// credit is how much longer the writer was willing to wait for the mirror backend, as of waitedUntil. It refills
+	// over time, up to patience. Only the writer uses these fields.
 	patience, credit time.Duration
 	waitedUntil      time.Time
 
-	// unsettled counts the unfinished parts of the last batch: the mirror's write, and the update of the ledger. ended
-	// says why the writer has detached the mirror. Both are under Store.mu.
+	// unsettled counts the unfinished parts of the last batch: the mirror backend's write, and the update of the
+	// ledger. ended says why the writer has detached the mirror. Both are under Store.mu.
 	unsettled int
 	ended     error
-	// leaving says that the mirror is about to be reopened, and witnessTried that bearWitness has run. They are under Store.mu.
+	// leaving says that the mirror backend is about to be reopened, and witnessTried that bearWitness has run. They are
+	// under Store.mu.
 	leaving, witnessTried bool
 }
 
@@ -58,11 +59,11 @@ type delivery struct {
 	batch   backend.Batch
 	records map[backend.GroupID]extent // as recordsAfter gives them
 	done    chan error
-	// inCopy says that the batch's copy names the mirror, which so needs no stamp of its own.
+	// inCopy says that the batch's copy names the mirror backend, which so needs no stamp of its own.
 	inCopy bool
 }
 
-// wayBack returns the mirror's id if the batch's copy should name the mirror, and otherwise 0. d may be nil.
+// wayBack returns the mirror backend's id if the batch's copy should name the mirror, and otherwise 0. d may be nil.
 func (d *delivery) wayBack() uint64 {
 	if d == nil || !d.inCopy {
 		return 0
@@ -112,8 +113,8 @@ func (s *Store) carry(d *delivery) {
 	}
 }
 
-// prepareDelivery returns a delivery for the attached mirror. It detaches the mirror and returns nil if that is paused,
-// replaced or lacks a snapshot that the batch refers to. It needs mu.
+// prepareDelivery returns a delivery for the attached mirror. It detaches the mirror backend and returns nil if that is
+// paused, replaced or lacks a snapshot that the batch refers to. It needs mu.
 func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 	a, r := s.attached, s.current()
 	if a == nil || r.Paused || r.Pair() != a.pair { // the mirror's own goroutine may be slow to see a command
@@ -154,8 +155,8 @@ func (s *Store) putDelivery(d *delivery) {
 	}
 }
 
-// await waits for the mirror to take the batch, and returns the pair that the watermark should record as mirrored. An
-// error says why the mirror must be detached. d may be nil.
+// await waits for the mirror backend to take the batch, and returns the pair that the sync watermark should record as
+// mirrored. An error says why the mirror must be detached. d may be nil.
 func (d *delivery) await(syncTime time.Duration) (mirrored uint64, err error) {
 	if d != nil {
 		if err = d.outcome(syncTime); err == nil {
@@ -188,8 +189,8 @@ func (d *delivery) outcome(syncTime time.Duration) error {
 	}
 }
 
-// settleDelivery ends a delivery, and detaches the mirror if err is set. It reports whether the ledger should count the
-// batch as given to the mirror, which then has it, will have it, or has failed. It needs mu.
+// settleDelivery ends a delivery, and detaches the mirror backend if err is set. It reports whether the ledger should
+// count the batch as given to the mirror, which then has it, will have it, or has failed. It needs mu.
 func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
 	if d == nil {
 		return false
@@ -203,7 +204,7 @@ func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
 	return s.ledger.attachment == d.to
 }
 
-// syncLazily syncs a mirror if it has unsynced writes. The caller holds i.writing.
+// syncLazily syncs a mirror backend if it has unsynced writes. The caller holds i.writing.
 func (i *instance) syncLazily() error {
 	if i.unsyncedBytes > 0 {
 		if err := i.Sync(); err != nil {
@@ -214,8 +215,9 @@ func (i *instance) syncLazily() error {
 	return nil
 }
 
-// shouldAttach reports whether the mirror is detached, and would be complete once it is given what it lacks. The
-// entries that it had when it was opened must have been verified by then, and so must every snapshot that was copied.
+// shouldAttach reports whether the mirror backend is detached, and would be complete once it is given what it lacks.
+// The entries that it had when it was opened must have been verified by then, and so must every snapshot that was
+// copied.
 func (m *mirror) shouldAttach() bool {
 	switch {
 	case m.attachment != nil || m.mustReopen:
@@ -233,8 +235,8 @@ func (m *mirror) shouldAttach() bool {
 	return true
 }
 
-// tryAttach pauses the writer while the mirror is given the little that it still lacks, and then attaches it. If the
-// writes keep outrunning a rollback mirror, they wait until it has caught up.
+// tryAttach pauses the writer while the mirror backend is given the little that it still lacks, and then attaches it.
+// If the writes keep outrunning a rollback mirror, they wait until it has caught up.
 func (m *mirror) tryAttach() error {
 	m.s.setOutrun(m.attachTries >= patientTries && needsWayBack(m.s.current()))
 	defer m.s.setOutrun(false)
@@ -251,8 +253,8 @@ func (m *mirror) tryAttach() error {
 	return err
 }
 
-// attach copies what is left, and makes the writer write to the mirror from its next batch on. h is nil during a start,
-// when there is no writer yet.
+// attach copies what is left, and makes the writer write to the mirror backend from its next batch on. h is nil during
+// a start, when there is no writer yet.
 func (m *mirror) attach(h *hold) error {
 	if m.attachment != nil {
 		return nil
@@ -273,8 +275,8 @@ func (m *mirror) attach(h *hold) error {
 	if err != nil {
 		return err
 	}
-	// The watermark records that the mirror is complete before the status shows it. If the hold has already ended, the
-	// writer's next batch withdraws that record.
+	// Record that the mirror backend is complete in the sync watermark, which survives a crash of the process, before
+	// the status shows it. If the writer's pause (the hold) has already ended, its next batch withdraws that record.
 	s := m.s
 	if err := s.mark.VouchFor(m.pair(), m.sequence); err != nil {
 		return err
@@ -288,12 +290,12 @@ func (m *mirror) attach(h *hold) error {
 	return nil
 }
 
-// pair identifies the authority together with the open mirror, which STORE may no longer name.
+// pair identifies the authoritative backend together with the open mirror, which STORE may no longer name.
 func (m *mirror) pair() uint64 {
 	return (&record.Record{Authority: m.s.current().Authority, Mirror: m.place}).Pair()
 }
 
-// beginDualWriting attaches the mirror, so that the writer gives it each batch. It needs mu.
+// beginDualWriting attaches the mirror backend, so that the writer gives it each batch. It needs mu.
 func (m *mirror) beginDualWriting() {
 	s, r := m.s, m.s.current()
 	a := &attachment{mirror: m.instance, pair: m.pair(), mayHaveWitness: m.mayHaveWitness(), patience: firstPatience}
@@ -305,14 +307,14 @@ func (m *mirror) beginDualWriting() {
 	m.pace(disk.PaceNothing)
 }
 
-// detach makes the writer stop writing to the mirror, from its next batch on.
+// detach makes the writer stop writing to the mirror backend, from its next batch on.
 func (m *mirror) detach() {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
 	m.s.attached, m.s.completePair = nil, 0
 }
 
-// noteDetached updates the mirror's own state after it was detached, once its last delivery has finished.
+// noteDetached updates the mirror backend's own state after it was detached, once its last delivery has finished.
 func (m *mirror) noteDetached(why error) {
 	m.attachment = nil
 	m.pace(disk.PaceWrites)

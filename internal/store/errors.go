@@ -33,7 +33,7 @@ var (
 	ErrFolderReplaced = disk.ErrReplaced
 )
 
-// mismatch says where the mirror differs from the authority. It is an [ErrMismatch].
+// mismatch says where the mirror backend differs from the authoritative backend. It is an [ErrMismatch].
 type mismatch string
 
 func mismatchIn(g backend.GroupID, format string, args ...any) error {

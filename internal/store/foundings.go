@@ -11,8 +11,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A store remembers which groups it knows to have been bootstrapped (founded), with an empty file for each. It keeps
-// those files beside its anchor too, where the next store of the same host and cluster finds them.
+// A store remembers which groups it knows to have been bootstrapped (founded), with an empty file for each. If the host
+// has an anchor, a folder on another volume that is never restored, it keeps those files there too. The next store of
+// the same host and cluster then finds them.
 
 // joinedName is a file that exists only in the store's own folder. It says that the store joined an existing cluster,
 // and so may have missed the bootstraps of groups.
@@ -101,8 +102,8 @@ func (s *Store) Proposes(group backend.GroupID) bool {
 	return proposes
 }
 
-// NoteProposal durably makes Proposes true. The file is not kept beside the anchor, since the host's next store cannot
-// know what became of the bootstrap.
+// NoteProposal durably makes Proposes true. The file is not kept beside the anchor (the durable copy of the sync
+// watermark), since the host's next store cannot know what became of the bootstrap.
 func (s *Store) NoteProposal(group backend.GroupID) error {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()

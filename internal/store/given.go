@@ -26,8 +26,8 @@ const (
 	maxTails = 200
 )
 
-// given has the checksums of what a mirror should hold. Each is a sum of hashes, modulo 2^64. It is under the
-// instance's writing lock. A nil given has no checksums.
+// given has the checksums of what a mirror backend should hold. Each is a sum of hashes, modulo 2^64. It is under the
+// backend instance's writing lock. A nil given has no checksums.
 type given struct {
 	records   map[backend.GroupID]givenRecord
 	recordSum uint64
@@ -51,7 +51,7 @@ type givenEntry struct{ term, hash uint64 }
 
 func (t *tail) last() uint64 { return t.first + uint64(len(t.entries)) - 1 }
 
-// newGiven returns the checksums of the records that a mirror has now, with no entries covered.
+// newGiven returns the checksums of the records that a mirror backend has now, with no entries covered.
 func newGiven(mirror backend.Backend) (*given, error) {
 	replicas, err := mirror.Replicas()
 	g := &given{records: make(map[backend.GroupID]givenRecord, len(replicas)), tails: map[backend.GroupID]*tail{}}
@@ -61,7 +61,8 @@ func newGiven(mirror backend.Backend) (*given, error) {
 	return g, err
 }
 
-// beginGiven creates a mirror's checksums, unless it has them or needs none. The caller holds i.writing.
+// beginGiven starts keeping checksums of what is written to this backend while it is the store's second copy (the
+// mirror), unless it has them or needs none. The caller holds i.writing.
 func (i *instance) beginGiven() error {
 	if i.given != nil || i.previews() {
 		return nil
@@ -124,8 +125,8 @@ func (g *given) extend(group backend.GroupID, entries []backend.Entry) {
 	}
 }
 
-// add updates the checksums with what a batch leaves. The batches by which a mirror catches up may be huge, so their
-// entries are not hashed.
+// add updates the checksums with what a batch leaves. The batches by which a mirror backend catches up may be huge, so
+// their entries are not hashed.
 func (g *given) add(portions []portion, catchingUp bool) {
 	if g == nil {
 		return
@@ -170,7 +171,7 @@ func (g *given) firstSummed(group backend.GroupID) uint64 {
 	return g.tails[group].first
 }
 
-// check compares entries that were read from the mirror with their hashes, where they have any.
+// check compares entries that were read from the mirror backend with their hashes, where they have any.
 func (g *given) check(group backend.GroupID, entries []backend.Entry) error {
 	for i := range entries {
 		e := &entries[i]
@@ -185,8 +186,8 @@ func (g *given) check(group backend.GroupID, entries []backend.Entry) error {
 	return nil
 }
 
-// append appends the checksums to a note. They name the mirror and the sync number, since an earlier build overwrites
-// only the note, and may leave old checksums behind it.
+// append appends the checksums to a note. They name the mirror backend and the sync number, since an earlier build
+// overwrites only the note, and may leave old checksums behind it.
 func (g *given) append(note []byte, instance, sequence uint64) []byte {
 	if g == nil {
 		return note
@@ -205,7 +206,7 @@ func (g *given) append(note []byte, instance, sequence uint64) []byte {
 }
 
 // recallGiven checks a newly opened mirror against the checksums that were noted with its last batch, and returns them.
-// It returns nil if there are none, and an error that matches [ErrMismatch] if the mirror differs from them.
+// It returns nil if there are none, and an error that matches [ErrMismatch] if the mirror backend differs from them.
 func (s *Store) recallGiven(mirror *instance) (*given, error) {
 	sequence := mirror.Sequence()
 	beside, _ := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))

@@ -71,8 +71,8 @@ func (s *Store) LearnInMemory(kind string, level backend.Level) {
 	}
 }
 
-// InMemoryUpTo returns the highest level of a build that keeps kind in memory, or the zero level once the store's floor
-// excludes that build. It never blocks.
+// InMemoryUpTo returns the highest feature level of a build that keeps kind in memory, or the zero level once the
+// store's floor excludes that build. It never blocks.
 func (s *Store) InMemoryUpTo(kind string) backend.Level {
 	if !s.NeedsWholeState(kind) {
 		return backend.Level{}

@@ -23,21 +23,22 @@ import (
 //   - They reveal a mirror whose volume alone was restored. The copy of the last batch reveals that too (mend.go), so
 //     only a store that keeps copies uses the flag.
 
-// witnessFitsRecord reports whether the flag InStep can serve as the witness of r's mirror. That must be a rollback
-// mirror on the release's first backend, which previews, in a store of format 2 with both backends in its own folder.
+// witnessFitsRecord reports whether the flag InStep can serve as the witness (the durable record that the mirror has
+// every acknowledged write) of r's mirror. That must be a rollback mirror on the release's first backend, which
+// previews, in a store of format 2 with both backends in its own folder.
 func (s *Store) witnessFitsRecord(r *record.Record) bool {
 	first := s.options.Drivers[0]
 	return r.KeepsCopies() && r.WayBack && r.Mirror.Backend == first.Name && first.Previews && r.Mirror.Parent == "" && r.Authority.Parent == ""
 }
 
-// recordVouchesFor reports whether the flag InStep shows that a mirror holds every acknowledged write, and nothing that
-// was not compared.
+// recordVouchesFor reports whether the flag InStep shows that a mirror backend holds every acknowledged write, and
+// nothing that was not compared.
 func (s *Store) recordVouchesFor(mirror backend.Backend) bool {
 	r := s.current()
 	return r.InStep && s.witnessFitsRecord(r) && mirror.Sequence() >= r.Sequence
 }
 
-// setInStep durably sets the flag, unless STORE names another mirror by now.
+// setInStep durably sets the flag, unless STORE names another mirror backend by now.
 func (s *Store) setInStep(mirror record.Place) error {
 	return s.amend(func(r *record.Record) error {
 		if r.InStep || r.Mirror != mirror {
@@ -49,9 +50,10 @@ func (s *Store) setInStep(mirror record.Place) error {
 }
 
 // endFlagOfSwitch runs before each batch, and clears an InStep flag that a switch has left. A switch sets the flag even
-// where the witness must be a file, so that a rollback is possible from the first instant. Normally the writer has
-// waited for that file (way_back.go), and the flag was cleared when the file was written. Otherwise it must be cleared
-// now, since it would cover a batch that nobody has read back.
+// where the witness (the durable record that the mirror has every acknowledged write) must be a file, so that a
+// rollback is possible from the first instant. Normally the writer has waited for that file (way_back.go), and the flag
+// was cleared when the file was written. Otherwise it must be cleared now, since it would cover a batch that nobody has
+// read back.
 func (s *Store) endFlagOfSwitch() error {
 	if r := s.current(); !r.InStep || s.witnessFitsRecord(r) || !s.isServing() {
 		return nil
@@ -74,8 +76,8 @@ func (s *Store) clearInStep() error {
 	return nil
 }
 
-// ForgetWitness removes the witness of a stopped store whose backends are both in its own folder, as if there had never
-// been space for one. It is for tests.
+// ForgetWitness removes the witness (the durable record that the mirror has every acknowledged write) of a stopped
+// store whose backends are both in its own folder, as if there had never been space for one. It is for tests.
 func ForgetWitness(fsys disk.FS, dir string) error {
 	b, err := disk.ReadFile(fsys, filepath.Join(dir, record.Name))
 	if err != nil {

@@ -39,7 +39,7 @@ type instance struct {
 	// undeleted are the dead blobs whose deletion has failed. They are guarded by tidying.
 	undeleted []backend.BlobID
 
-	// writing is held to call a mirror's Apply or Sync, and guards what follows.
+	// writing is held to call a mirror backend's Apply or Sync, and guards what follows.
 	writing       sync.Mutex
 	unsyncedBytes int
 	ours, theirs  []byte // for comparing entries
@@ -50,13 +50,14 @@ type instance struct {
 	users   int // calls in flight that keep it from being closed
 	blobs   map[backend.BlobID]bool
 	garbage []backend.BlobID // dead blobs, not yet deleted
-	// arrivals says, for each snapshot that was finished since the instance was opened, how it got into this instance.
+	// arrivals says, for each snapshot that was finished since the backend instance was opened, how it got into this
+	// instance.
 	arrivals map[backend.BlobID]arrival
-	// stalled counts the snapshot transfers into this instance that were abandoned as too slow, and are still running.
-	// closing says that no more should begin.
+	// stalled counts the snapshot transfers into this backend instance that were abandoned as too slow, and are still
+	// running. closing says that no more should begin.
 	stalled int
 	closing bool
-	// slow is set from when the writer detaches this mirror until the next attempt to attach it.
+	// slow is set from when the writer detaches this mirror backend until the next attempt to attach it.
 	slow bool
 	// fault is the first error from a write to this mirror that was not made by the mirror's own goroutine.
 	fault error
@@ -98,8 +99,8 @@ func (s *Store) retryingReads(fsys disk.FS) disk.FS {
 	return folder.RetryingFS{FS: fsys, Now: s.options.Now, RealTime: s.realTime}
 }
 
-// openInstance opens the instance at p, or creates it afresh if it was never completely created. It also returns the
-// instance's blobs, in order.
+// openInstance opens the backend instance at p, or creates it afresh if it was never completely created. It also
+// returns the instance's blobs, in order.
 func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backend.Blob, err error) {
 	driver, ok := s.options.driver(p.Backend)
 	if !ok {
@@ -183,8 +184,8 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 		}
 	}
 	o.MinSequence = copies.leastSequence()
-	// Only the authority is repaired as it is opened. A mirror's damage must be reported, and the mirror can be copied
-	// afresh.
+	// Only the authoritative backend is repaired as it is opened. A mirror backend's damage must be reported, and the
+	// mirror can be copied afresh.
 	if i.Backend, err = openReaching(driver, o); errors.Is(err, backend.ErrDamaged) && p.Created && p.Instance == r.Authority.Instance {
 		o.Mend = true
 		s.mended.Store(true)
@@ -226,8 +227,8 @@ func (s *Store) borrowAuthority() (*instance, error) {
 	return s.authority, nil
 }
 
-// borrowForBackground returns the authority for background work, and keeps it open until giveBack. It returns nil once
-// the store has stopped or begun to close. It needs mu.
+// borrowForBackground returns the authoritative backend for background work, and keeps it open until giveBack. It
+// returns nil once the store has stopped or begun to close. It needs mu.
 func (s *Store) borrowForBackground() *instance {
 	if s.err != nil || s.closing {
 		return nil

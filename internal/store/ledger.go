@@ -76,8 +76,8 @@ func leavesIntact(u *backend.Update) uint64 {
 	return u.Cut - 1 // which is everything if there is no cut
 }
 
-// ledger is what the authority has synced, and how that has changed since the mirror last looked.
-// It keeps a net change for each group, not a list of operations, so it cannot overflow. It is under Store.mu.
+// ledger is what the authoritative backend has synced, and how that has changed since the mirror last looked. It keeps
+// a net change for each group, not a list of operations, so it cannot overflow. It is under Store.mu.
 type ledger struct {
 	groups map[backend.GroupID]*account
 	// tombstones have no account, unless the ledger is watched. The set is then empty.
@@ -86,8 +86,8 @@ type ledger struct {
 	watched    bool
 	attachment *attachment
 	changed    []backend.GroupID
-	// retired are blobs that the mirror no longer refers to, because of batches that the writer gave it. bytes is the
-	// size of the entries saved since the last collect.
+	// retired are blobs that the mirror backend no longer refers to, because of batches that the writer gave it. bytes
+	// is the size of the entries saved since the last collect.
 	retired []backend.BlobID
 	bytes   int
 }
@@ -107,8 +107,8 @@ type change struct {
 	// intact is the index up to which no entry has been replaced. erased says that the whole group was dropped.
 	intact uint64
 	erased bool
-	// given says that the writer has given the mirror some updates, which have left it with mirrored.
-	// withheld says that there were others, after those.
+	// given says that the writer has given the mirror backend some updates, which have left it with mirrored. withheld
+	// says that there were others, after those.
 	given, withheld bool
 	mirrored        extent
 }
@@ -135,7 +135,7 @@ func (l *ledger) all() []backend.GroupID {
 	return groups
 }
 
-// enter adds an account for a record that the authority had when it was opened.
+// enter adds an account for a record that the authoritative backend had when it was opened.
 func (l *ledger) enter(r backend.Replica) {
 	a := &account{extent: extentOf(r), change: noChange}
 	l.tombstones.Take(r.Group)
@@ -172,8 +172,8 @@ func (l *ledger) announce(updates []backend.Update) {
 	}
 }
 
-// post enters a synced update. given says that the mirror was given it too. It returns the blob that the group no
-// longer refers to, if any.
+// post enters a synced update. given says that the mirror backend was given it too. It returns the blob that the group
+// no longer refers to, if any.
 func (l *ledger) post(u *backend.Update, given bool) (superseded backend.BlobID) {
 	a := l.groups[u.Group]
 	if a == nil {
@@ -218,7 +218,7 @@ func (l *ledger) collect(visit func(backend.GroupID, *account)) {
 	l.changed, l.retired, l.bytes = l.changed[:0], nil, 0
 }
 
-// watch begins to record changes for a mirror.
+// watch begins to record changes for a mirror backend.
 func (l *ledger) watch() {
 	for t := range l.tombstones.All() {
 		l.groups[t.Group] = l.find(t.Group)

@@ -17,8 +17,8 @@ import (
 // lastCopies are the intact copies or stamps of an authority's last two batches, oldest first.
 type lastCopies []batchCopy
 
-// leastSequence returns the lowest sync number that the authority may have, such that the copies supply every later
-// batch.
+// leastSequence returns the lowest sync number that the authoritative backend may have, such that the copies supply
+// every later batch.
 func (copies lastCopies) leastSequence() (least uint64) {
 	for _, c := range slices.Backward(copies) {
 		if least = max(least, c.Sequence); least == c.Sequence && !c.stamp {
@@ -38,10 +38,11 @@ func (copies lastCopies) after(sequence uint64) (batches []backend.Batch) {
 	return batches
 }
 
-// copiesFor returns those of the authority's copies that may be restored into the rollback mirror too. That needs a
-// witness, since nothing else shows that the mirror's sync number still refers to one of the authority's batches. If
-// the witness is the file with notes, a batch without a synced note is left out: it was not acknowledged, and the
-// mirror could not be checked against anything after it.
+// copiesFor returns those of the authoritative backend's copies that may be restored into the rollback mirror backend
+// too. That needs a witness (the durable record that the mirror has every acknowledged write), since nothing else shows
+// that the mirror's sync number still refers to one of the authority's batches. If the witness is the file with notes,
+// a batch without a synced note is left out: it was not acknowledged, and the mirror could not be checked against
+// anything after it.
 func (s *Store) copiesFor(mirror *instance) lastCopies {
 	r := s.current()
 	return slices.DeleteFunc(s.readCopies(r.Authority), func(c batchCopy) bool {
@@ -53,7 +54,8 @@ func (s *Store) copiesFor(mirror *instance) lastCopies {
 	})
 }
 
-// lacksCopied reports whether the copy files show that an opened mirror lacks a batch which its witness had promised.
+// lacksCopied reports whether the copy files show that an opened mirror lacks a batch which its witness (the durable
+// record that the mirror has every acknowledged write) had promised.
 func (s *Store) lacksCopied(mirror *instance) bool {
 	sequence := mirror.Sequence()
 	return slices.ContainsFunc(s.readCopies(s.current().Authority), func(c batchCopy) bool { return sequence < c.Sequence-1 }) ||

@@ -9,24 +9,25 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// The authority and the mirror may be on two volumes, and one volume alone may be restored from a backup: the
-// authority's, or that of STORE, to a time when the roles were the other way round. After a reboot no watermark shows
-// that. But a mirror is normally at most one batch ahead of the authority, so a mirror that is further ahead proves
-// that the authority has lost acknowledged writes.
+// The authoritative backend and the mirror may be on two volumes, and one volume alone may be restored from a backup:
+// the authority's, or that of STORE, to a time when the roles were the other way round. After a reboot no sync
+// watermark shows that. But a mirror is normally at most one batch ahead of the authority, so a mirror that is further
+// ahead proves that the authority has lost acknowledged writes.
 
 const (
-	// lookPatience is how long a start waits to see the mirror's sync number. A mirror that hangs must not stop the host.
+	// lookPatience is how long a start waits to see the mirror backend's sync number. A mirror that hangs must not stop
+	// the host.
 	lookPatience = 20 * time.Second
-	// unreachable is added to the sync number in STORE so that every later start finds the authority behind. It is more
-	// batches than a store can save between finding a newer mirror and stopping.
+	// unreachable is added to the sync number in STORE so that every later start finds the authoritative backend
+	// behind. It is more batches than a store can save between finding a newer mirror and stopping.
 	unreachable = 1 << 32
 )
 
 var errNewerMirror = errors.New("the mirror is newer than the authority, which must have been restored")
 
-// addBackends adds STORE and the authority's sync number to the evidence, once the authority is open and before it
-// serves. Unless the watermark shows the authority to be current, it adds the mirror's sync number too. If the mirror
-// is newer, it is at once durably recorded as kept.
+// addBackends adds STORE and the authoritative backend's sync number to the evidence, once the authority is open and
+// before it serves. Unless the sync watermark shows the authority to be current, it adds the mirror backend's sync
+// number too. If the mirror is newer, it is at once durably recorded as kept.
 func (s *Store) addBackends(e *freshness.Evidence) error {
 	r, sequence := s.current(), s.authority.Sequence()
 	e.Record, e.Sequence = r, sequence
@@ -54,7 +55,7 @@ func (s *Store) addBackends(e *freshness.Evidence) error {
 	return err
 }
 
-// lookAt returns the highest sync number that a record's mirror may have been given, and changes nothing.
+// lookAt returns the highest sync number that a record's mirror backend may have been given, and changes nothing.
 func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 	type sight struct {
 		sequence uint64
@@ -98,9 +99,9 @@ func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 	}
 }
 
-// keepNewerMirror records as kept a mirror that may hold the last copy of acknowledged writes. The mirror may also lack
-// some, so its replicas can only ever be restored as stale. The same write gives STORE a sync number that the authority
-// lacks, so that every later start finds the disk behind.
+// keepNewerMirror records as kept a mirror backend that may hold the last copy of acknowledged writes. The mirror may
+// also lack some, so its replicas can only ever be restored as stale. The same write gives STORE a sync number that the
+// authoritative backend lacks, so that every later start finds the disk behind.
 func (s *Store) keepNewerMirror(p record.Place, sequence, authority uint64) error {
 	s.log.Error(errNewerMirror.Error()+"; it is kept, and the replicas are stale", "mirror", p.Dir(s.options.Dir))
 	return s.amend(func(r *record.Record) error {
@@ -110,8 +111,8 @@ func (s *Store) keepNewerMirror(p record.Place, sequence, authority uint64) erro
 	})
 }
 
-// checkNotNewer stops the store if the newly opened mirror is newer than the authority. If a start could not see the
-// mirror, the comparison uses the sync number that the authority had at that start.
+// checkNotNewer stops the store if the newly opened mirror is newer than the authoritative backend. If a start could
+// not see the mirror backend, the comparison uses the sync number that the authority had at that start.
 func (m *mirror) checkNotNewer() error {
 	s := m.s
 	s.mu.Lock()
@@ -127,8 +128,8 @@ func (m *mirror) checkNotNewer() error {
 	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(m.place, mirrored, authority)))
 }
 
-// checkUnseen is like checkNotNewer, before the deletion of a mirror that could not be opened since the start. Its
-// volume may have been mounted meanwhile.
+// checkUnseen is like checkNotNewer, before the deletion of a mirror backend that could not be opened since the start.
+// Its volume may have been mounted meanwhile.
 func (m *mirror) checkUnseen(dropped record.Place) error {
 	if m.unseen.instance != dropped.Instance {
 		return nil

@@ -41,8 +41,8 @@ func (s *Store) admitOffline() error {
 	return fmt.Errorf("%w that is complete: the host has never finished starting", ErrNotStore)
 }
 
-// peekAtMark returns the watermark, or nil if the tool cannot see it. That is no error, and only leaves the tool with
-// less evidence.
+// peekAtMark returns the sync watermark, or nil if the tool cannot see it. That is no error, and only leaves the tool
+// with less evidence.
 func (s *Store) peekAtMark() (found *record.Mark) {
 	if s.mark.Folder != nil || s.openRuntime(false) == nil {
 		evidence, _ := s.readMarks()
@@ -53,8 +53,8 @@ func (s *Store) peekAtMark() (found *record.Mark) {
 
 var errLostEnd = errors.New("its log has lost its end, or this is an old copy of the store")
 
-// checkLogEnd fails if the authority has opened without batches that STORE, or the watermark of its last run, shows to
-// have been synced.
+// checkLogEnd fails if the authoritative backend has opened without batches that STORE, or the sync watermark of its
+// last run, shows to have been synced.
 func (s *Store) checkLogEnd(sequence uint64) error {
 	r := s.current()
 	saved := r.Sequence
@@ -116,8 +116,8 @@ func WriteNote(o Options, name string, data []byte) error {
 	return errors.Join(s.SaveNote(name, data), s.release())
 }
 
-// Export writes a backup of a stopped store's authority. If the authority is damaged, Export writes all that can be
-// read. The stream is then valid, and the error matches [ErrPartialBackup] and [backend.ErrDamaged].
+// Export writes a backup of a stopped store's authority. If the authoritative backend is damaged, Export writes all
+// that can be read. The stream is then valid, and the error matches [ErrPartialBackup] and [backend.ErrDamaged].
 func Export(o Options, w io.Writer) error {
 	s, err := begin(o, false, (*Store).admitOffline)
 	if err != nil {

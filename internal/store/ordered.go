@@ -10,9 +10,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A command that drops the mirror is written to STORE only once the authority has been found complete. Until then the
-// file ORDERED holds the command, so that it survives a restart. The file names the boot, so it lapses at any start of
-// an earlier build, which ignores it.
+// A command that drops the mirror backend is written to STORE only once the authoritative backend has been found
+// complete. Until then the file ORDERED holds the command, so that it survives a restart. The file names the boot, so
+// it lapses at any start of an earlier build, which ignores it.
 
 const orderedName, orderedMagic = "ORDERED", "AFLOATD1"
 

@@ -20,7 +20,8 @@ import (
 
 const ownerMagic = "AFLOATO1"
 
-// outside has the pin and the locks that a store holds on an instance outside its folder. The zero value holds nothing.
+// outside has the pin and the locks that a store holds on a backend instance outside its folder. The zero value holds
+// nothing.
 type outside struct {
 	pinned *disk.Pinned
 	held   []io.Closer
@@ -40,7 +41,7 @@ func (o *outside) release() {
 	o.held = nil
 }
 
-// isReplaced reports whether the instance's folder has been moved, deleted or mounted over.
+// isReplaced reports whether the backend instance's folder has been moved, deleted or mounted over.
 func (o *outside) isReplaced() bool { return o.pinned != nil && o.pinned.Check() != nil }
 
 // isOutside reports whether an instance is outside the store's folder. It is false on a simulated disk, whose folders
@@ -78,7 +79,8 @@ func (s *Store) holdOutside(o *outside, p record.Place) error {
 	return s.lockAsOwner(o, p)
 }
 
-// lockAsOwner locks an instance's owner file, if there is one, and fails unless this store may change the instance.
+// lockAsOwner locks a backend instance's owner file, if there is one, and fails unless this store may change the
+// instance.
 func (s *Store) lockAsOwner(o *outside, p record.Place) error {
 	fsys, dir := s.options.FS, p.Dir(s.options.Dir)
 	if err := o.keep(fsys.Lock(p.OwnerPath())); err != nil {
@@ -141,7 +143,7 @@ func (s *Store) mayDelete(p record.Place) error {
 	return s.lockForDeletion(&o, p)
 }
 
-// removeInstance is the only way in which an instance's folder is deleted.
+// removeInstance is the only way in which a backend instance's folder is deleted.
 func (s *Store) removeInstance(fsys disk.FS, p record.Place) error {
 	for _, other := range s.current().Places() { // An earlier build allowed one backend inside another's folder.
 		if dir := p.Dir(s.options.Dir); other.Parent != "" && s.liesIn(other.Parent, dir) {
@@ -209,8 +211,8 @@ func (s *Store) admitPlace(p record.Place) error {
 	return nil
 }
 
-// readOwner returns the identity and the path of the store folder that owns an instance. The identity is 0 if none is
-// recorded, or if this store's folder has none to compare it with.
+// readOwner returns the identity and the path of the store folder that owns the backend at p, which lies outside that
+// folder. The identity is 0 if none is recorded, or if this store's folder has none to compare it with.
 func (s *Store) readOwner(p record.Place) (folder uint64, path string, err error) {
 	if s.Folder() == 0 {
 		return 0, "", nil
@@ -223,7 +225,8 @@ func (s *Store) readOwner(p record.Place) (folder uint64, path string, err error
 	return folder, path, err
 }
 
-// recordOwner makes this store the owner of an instance that it has opened. It writes in place, since the file is locked.
+// recordOwner makes this store the owner of a backend instance that it has opened. It writes in place, since the file
+// is locked.
 func (s *Store) recordOwner(p record.Place) {
 	here, err := filepath.Abs(s.options.Dir)
 	if folder, path, _ := s.readOwner(p); s.Folder() == 0 || folder == s.Folder() && path == here {

@@ -19,15 +19,15 @@ const (
 	// turnCostBytes is what a step is charged for each group that it looks at, so that a step is bounded however small
 	// the groups are.
 	turnCostBytes = 2 << 10
-	// The mirror is synced after this many bytes or this much time. Small syncs
-	// keep the log's own from queueing behind them.
+	// The mirror backend is synced after this many bytes or this much time. Small syncs keep the log's own from
+	// queueing behind them.
 	lazySyncBytes = 256 << 10
 	lazySyncTime  = time.Second
 	// verifyInterval is how often new data is verified while no switch is pending. Entries that are compacted sooner
 	// than that never have to be read.
 	verifyInterval = 5 * time.Second
-	// That routine verification goes in steps that are too small to delay a write, trickleInterval apart. Each step
-	// reads trickleBytes, plus trickleFactor times what has been written since the last step.
+	// The routine verification of the mirror backend goes in steps that are too small to delay a write, trickleInterval
+	// apart. Each step reads trickleBytes, plus trickleFactor times what has been written since the last step.
 	trickleInterval = 10 * time.Millisecond
 	trickleBytes    = 8 << 10
 	trickleFactor   = 4
@@ -51,24 +51,26 @@ const (
 	verifying
 )
 
-// session is what is known of a mirror while it is in use.
+// session is what is known of a mirror backend while it is in use.
 type session struct {
 	shadows map[backend.GroupID]*shadow
-	// sequence is the authority's sync number at the time that the shadows' want fields describe.
+	// sequence is the authoritative backend's sync number at the time that the shadows' want fields describe.
 	sequence uint64
-	// retired are blobs that the mirror will no longer refer to once its current batch is synced.
+	// retired are the stored snapshots (blobs) that the second backend, the mirror, will no longer refer to once its
+	// current batch is synced.
 	retired []backend.BlobID
-	// complete means that the mirror was known to hold every acknowledged write when it was opened.
+	// complete means that the mirror backend was known to hold every acknowledged write when it was opened.
 	complete bool
-	// readBack means that everything the mirror held when it was opened is known to have been compared as it was
-	// written.
+	// readBack means that everything the mirror backend held when it was opened is known to have been compared as it
+	// was written.
 	readBack bool
 
-	// attachment is set from when the writer begins to write to the mirror until the last such write has finished.
+	// attachment is set from when the writer begins to write to the mirror backend until the last such write has
+	// finished.
 	attachment                                  *attachment
 	attachedAt, attachAt, witnessAt, shortcutAt time.Duration
-	// attachTries counts the recent failures to attach the mirror or to keep it attached. catchUps counts the passes
-	// since the last try.
+	// attachTries counts the recent failures to attach the mirror backend or to keep it attached. catchUps counts the
+	// passes since the last try.
 	attachTries, catchUps int
 
 	// overstated means that the file VERIFIED may list entries which have been cut since.
@@ -85,12 +87,12 @@ type session struct {
 	// goal is what the first group in todo held when its turn began.
 	goal *extent
 	// full is set until a pass has verified everything from scratch. requested says that the operator asked for that
-	// pass, and mustReopen that the mirror is to be reopened first.
+	// pass, and mustReopen that the mirror backend is to be reopened first.
 	full, requested, mustReopen bool
-	// passedOver says that the full pass has skipped damage in the authority.
+	// passedOver says that the full pass has skipped damage in the authoritative backend.
 	passedOver bool
 	// rereading is set from a switch until the former authority has been read from the device. cached says that the
-	// mirror's files may still be in the page cache.
+	// mirror backend's files may still be in the page cache.
 	rereading, cached bool
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
@@ -102,13 +104,13 @@ type session struct {
 	// rereadBegun is set while routineReread is under way: see rereadIfDue.
 	rereadBegun   bool
 	routineReread rereading
-	// diskBytes is the mirror's size, which is next measured at measureAt.
+	// diskBytes is the mirror backend's size, which is next measured at measureAt.
 	diskBytes int64
 	measureAt time.Duration
 }
 
-// errMoved reports that a write changed the authority while it was being read. The next step sees that write, and reads
-// again.
+// errMoved reports that a write changed the authoritative backend while it was being read. The next step sees that
+// write, and reads again.
 var errMoved = errors.New("the authority has moved on")
 
 // startOver forgets what was verified, and begins a full pass.
@@ -123,7 +125,8 @@ func (m *mirror) startOver(requested bool) {
 	m.enter(copying)
 }
 
-// enter begins a phase, and lists the groups that need it. The mirror must be synced before the verifying phase begins.
+// enter begins a phase, and lists the groups that need it. The mirror backend must be synced before the verifying phase
+// begins.
 func (m *mirror) enter(p phase) {
 	m.phase, m.todo, m.goal = p, m.todo[:0], nil
 	m.synced.Ahead.Store(nil)
@@ -324,7 +327,7 @@ func (m *mirror) yield() {
 	}
 }
 
-// endCopying attaches the mirror once a pass has had little to copy, and goes on to verify it if that is due.
+// endCopying attaches the mirror backend once a pass has had little to copy, and goes on to verify it if that is due.
 func (m *mirror) endCopying(pending bool) (bool, error) {
 	if err := m.apply(); err != nil {
 		return true, err
@@ -359,8 +362,8 @@ func (m *mirror) endCopying(pending bool) (bool, error) {
 	return true, m.verifyRecords()
 }
 
-// leaveMemory syncs and flushes the mirror and evicts it from the page cache, so that its next reads come from the
-// device.
+// leaveMemory syncs and flushes the mirror backend and evicts it from the page cache, so that its next reads come from
+// the device.
 func (m *mirror) leaveMemory() error {
 	err := m.sync()
 	if flusher, ok := m.Backend.(backend.Flusher); ok && err == nil {
@@ -376,7 +379,7 @@ func (m *mirror) leaveMemory() error {
 // requested verification and a switch both claim that the mirror is complete, so they check that it is readable.
 func (m *mirror) readsShared() bool { return m.requested || m.approach.pending }
 
-// evict drops the mirror's files from the page cache. Shared snapshot files stay, unless they are to be read.
+// evict drops the mirror backend's files from the page cache. Shared snapshot files stay, unless they are to be read.
 func (m *mirror) evict() error {
 	dir := m.place.Dir(m.s.options.Dir)
 	if m.cached = false; m.readsShared() {
@@ -385,8 +388,8 @@ func (m *mirror) evict() error {
 	return disk.EvictUnshared(m.s.fs, dir)
 }
 
-// reopen closes the mirror, drops it from the page cache and opens it again. So verification sees what the mirror's
-// recovery finds on the device, and not what it has in memory.
+// reopen closes the mirror backend, drops it from the page cache and opens it again. So verification sees what the
+// mirror's recovery finds on the device, and not what it has in memory.
 func (m *mirror) reopen() (bool, error) {
 	before := m.instance
 	if err := m.sync(); err != nil || !m.close() {
@@ -426,8 +429,8 @@ func (m *mirror) endPass(pending bool) (bool, error) {
 	return m.nearSwitch()
 }
 
-// apply writes the pending updates to a detached mirror. The batch has sync number 0, since the mirror is not known to
-// be complete up to any batch.
+// apply writes the pending updates to a detached mirror. The batch has sync number 0, since the mirror backend is not
+// known to be complete up to any batch.
 func (m *mirror) apply() error {
 	if len(m.batch) == 0 {
 		return nil
@@ -459,7 +462,7 @@ func (m *mirror) write(batch backend.Batch) error {
 	return m.syncLazily()
 }
 
-// sync makes the mirror durable, and then allows the deletion of the snapshots that it no longer refers to.
+// sync makes the mirror backend durable, and then allows the deletion of the snapshots that it no longer refers to.
 func (m *mirror) sync() error {
 	if err := m.apply(); err != nil {
 		return err

@@ -10,14 +10,14 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A mirror's own sync number does not always show that it is newer than its authority (newer_mirror.go): it has none
-// while it catches up, and the release may be unable to open it. So while the two are in different folders, a small
-// file REACHED beside each records the authority's sync number. Like the number in STORE it is never too high, so a
-// failure to write it only loses evidence.
+// A mirror backend's own sync number does not always show that it is newer than its authority (newer_mirror.go): it has
+// none while it catches up, and the release may be unable to open it. So while the two are in different folders, a
+// small file REACHED beside each records the authority's sync number. Like the number in STORE it is never too high, so
+// a failure to write it only loses evidence.
 
 const (
 	reachedMagic = "AFLOATR1"
-	// reachedInterval is how far the files may lag while the mirror has a sync number of its own.
+	// reachedInterval is how far the files may lag while the mirror backend has a sync number of its own.
 	reachedInterval = time.Second
 )
 
@@ -77,9 +77,9 @@ func overwrite(fsys disk.FS, path string, content []byte) error {
 	return errors.Join(err, f.Close())
 }
 
-// readReached returns a sync number that the authority is known to have made durable, from the file beside its mirror,
-// or 0. A stale rollback lowers the authority's number, and an earlier build may then form the same pair again without
-// updating the file. So the file is ignored if STORE was written later and yet has a lower number.
+// readReached returns a sync number that the authoritative backend is known to have made durable, from the file beside
+// its mirror backend, or 0. A stale rollback lowers the authority's number, and an earlier build may then form the same
+// pair again without updating the file. So the file is ignored if STORE was written later and yet has a lower number.
 func (s *Store) readReached(r *record.Record) uint64 { return s.reachedBeside(r.Mirror, r) }
 
 func (s *Store) reachedBeside(p record.Place, r *record.Record) uint64 {

@@ -103,7 +103,7 @@ func (p *portion) append(b []byte) []byte {
 	return b
 }
 
-// readPortion reads what a mirror has in a span, up to about the given number of bytes.
+// readPortion reads what a mirror backend has in a span, up to about the given number of bytes.
 func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err error) {
 	if p.group = at.group; at.first != 0 {
 		p.entries, err = readMirror(mirror, at.group, at.first, at.last, bytes)
@@ -115,7 +115,7 @@ func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err err
 	return p, err
 }
 
-// put applies a batch to a mirror, and compares what the mirror has stored with the batch. records comes from
+// put applies a batch to a mirror backend, and compares what the mirror has stored with the batch. records comes from
 // recordsAfter. The caller holds i.writing.
 func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) error {
 	s := i.store
@@ -198,8 +198,8 @@ func sameEntry(a, b backend.Entry) bool {
 	return a.Index == b.Index && a.Term == b.Term && a.Kind == b.Kind && a.Level == b.Level && bytes.Equal(a.Data, b.Data)
 }
 
-// compareReadBack reads back the portions that the mirror's last batch should have left, and compares them. It skips
-// entries that were previewed.
+// compareReadBack reads back the portions that the mirror backend's last batch should have left, and compares them. It
+// skips entries that were previewed.
 func (i *instance) compareReadBack(portions []portion, previews bool) error {
 	for n := range portions {
 		ours, at := &portions[n], portions[n].span()
@@ -221,7 +221,8 @@ func (i *instance) compareReadBack(portions []portion, previews bool) error {
 	return nil
 }
 
-// lastBatchFiles are the two notes, beside the watermark, that describe the last batches which a mirror was given.
+// lastBatchFiles are the two notes, beside the sync watermark, that describe the last batches which a mirror backend
+// was given.
 type lastBatchFiles struct {
 	mu sync.Mutex
 	// files are named after the store id in store, which a start may change. Each is nil until it is needed.
@@ -242,8 +243,8 @@ func encodeNote(to []byte, sequence uint64, portions []portion, scratch *[]byte)
 	return field.AppendBytes(to, record.Seal(field.AppendUint(b, sum)))
 }
 
-// noteLastBatch writes a batch's note beside the watermark. If that fails, it only removes the old file. A missing note
-// makes a rollback impossible only after a kill during this very batch.
+// noteLastBatch writes a batch's note beside the sync watermark. If that fails, it only removes the old file. A missing
+// note makes a rollback impossible only after a kill during this very batch.
 func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	f := &s.lastBatch
 	f.mu.Lock()
@@ -270,8 +271,8 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	}
 }
 
-// removeLastBatchNotes deletes the notes after the mirror has been deleted. It ignores failures, since a leftover note
-// does no harm.
+// removeLastBatchNotes deletes the notes after the mirror backend has been deleted. It ignores failures, since a
+// leftover note does no harm.
 func (s *Store) removeLastBatchNotes() {
 	f := &s.lastBatch
 	f.mu.Lock()
@@ -283,8 +284,8 @@ func (s *Store) removeLastBatchNotes() {
 	}
 }
 
-// comparedUpTo reports whether a mirror has every batch up to marked, the watermark's sync number, and has stored its
-// last batch correctly. marked may also be the constant witnessed.
+// comparedUpTo reports whether a mirror backend has every batch up to marked, the sync watermark's sync number, and has
+// stored its last batch correctly. marked may also be the constant witnessed.
 func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	sequence := mirror.Sequence()
 	switch {
@@ -311,8 +312,8 @@ func openNote(note []byte, sequence uint64) (field.Reader, bool) {
 	return in, matches
 }
 
-// matchesNote reports whether a note is for the mirror's last batch, and if so whether the mirror holds what that batch
-// should have left.
+// matchesNote reports whether a note is for the mirror backend's last batch, and if so whether the mirror holds what
+// that batch should have left.
 func matchesNote(mirror backend.Backend, note []byte) (noted, same bool) {
 	in, noted := openNote(note, mirror.Sequence())
 	if !noted {

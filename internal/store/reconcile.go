@@ -9,21 +9,21 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// shadow is what is known of one group in the mirror.
+// shadow is what is known of one group in the mirror backend.
 type shadow struct {
 	group backend.GroupID
-	// want is what the authority held when the mirror last looked. have is what
-	// the mirror holds, counting the batch that is not yet applied.
+	// want is what the authoritative backend held when the mirror last looked. have is what the mirror holds, counting
+	// the batch that is not yet applied.
 	want, have extent
 	// intact and erased accumulate the ledger's fields of the same names (see change), until mend has applied those
-	// changes to the mirror.
+	// changes to the mirror backend.
 	intact uint64
 	erased bool
-	// unrelated is set for a group that the mirror had when it was opened, until relate has found how much of that log
-	// matches the authority's.
+	// unrelated is set for a group that the mirror backend had when it was opened, until relate has found how much of
+	// that log matches the authoritative backend's.
 	unrelated bool
-	// inherited is the last index of the entries that the mirror had when it was opened, if those are not known to have
-	// been compared.
+	// inherited is the last index of the entries that the mirror backend had when it was opened, if those are not known
+	// to have been compared.
 	inherited uint64
 	// checked is the index up to which entries were read from the device and found equal. checkedTerm is that entry's
 	// term, or 0.
@@ -39,10 +39,10 @@ type shadow struct {
 	// synced is how much of the log was on the device when this pass began to verify.
 	synced uint64
 	// askFrom is set after the replica has ignored a request to compact its log. It is not asked again on behalf of a
-	// rollback mirror until it has a snapshot at that index or later.
+	// rollback mirror backend until it has a snapshot at that index or later.
 	askFrom uint64
-	// digests has the checksums of the ranges that the copy read from the authority, so that verification need not read
-	// them again.
+	// digests has the checksums of the ranges that the copy read from the authoritative backend, so that verification
+	// need not read them again.
 	digests digests
 	blob    shadowBlob
 }
@@ -52,7 +52,7 @@ type shadowBlob struct {
 	id              backend.BlobID
 	chunks, checked int
 	sum             hash.Hash // of the checked chunks
-	// copied counts the chunks that this session's copy has read from the authority.
+	// copied counts the chunks that this session's copy has read from the authoritative backend.
 	copied int
 	// linked means that both backends are known to have the same file.
 	linked bool
@@ -65,12 +65,12 @@ func (c *shadow) wantChunks() int {
 	return c.want.state.Snapshot.Chunks()
 }
 
-// awaitsSnapshot reports whether the mirror lacks some of the snapshot that want names.
+// awaitsSnapshot reports whether the mirror backend lacks some of the snapshot that want names.
 func (c *shadow) awaitsSnapshot() bool { return c.blob.chunks < c.wantChunks() }
 
 func (c *shadow) dirty() bool { return c.unrelated || c.have != c.want || c.awaitsSnapshot() }
 
-// current reports whether the mirror has the authority's state, and so a prefix of its log.
+// current reports whether the mirror backend has the authoritative backend's state, and so a prefix of its log.
 func (c *shadow) current() bool { return c.have.state != nil && c.have.state == c.want.state }
 
 func (c *shadow) unchecked() bool {
@@ -218,8 +218,8 @@ func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 	}
 }
 
-// noteMended updates a shadow after the mirror was given the authority's state, by a change that left its entries up to
-// index kept as they were.
+// noteMended updates a shadow (what is known of one group in the mirror) after the mirror backend was given the
+// authoritative backend's state, by a change that left its entries up to index kept as they were.
 func (m *mirror) noteMended(c *shadow, kept uint64) {
 	m.overstated = m.overstated || kept < c.checked
 	c.keepUpTo(kept)
@@ -232,7 +232,7 @@ func (m *mirror) noteMended(c *shadow, kept uint64) {
 	c.digests = c.digests.within(c.want.state.Base.Index, everything)
 }
 
-// retire lets the mirror delete a blob after its next sync, unless the group still needs it.
+// retire lets the mirror backend delete a blob after its next sync, unless the group still needs it.
 func (m *mirror) retire(id backend.BlobID) {
 	if c := m.shadows[id.Group]; id.Number != 0 && (c == nil || id != c.have.blob() && id != c.blob.id) {
 		m.retired = append(m.retired, id)
@@ -245,7 +245,7 @@ func continues(have, want *backend.State) bool {
 	return want != nil && have.Incarnation == want.Incarnation && have.Kind == want.Kind && have.Since == want.Since && have.Base.Index <= want.Base.Index
 }
 
-// copySome copies a piece of what the mirror lacks of goal.
+// copySome copies a piece of what the mirror backend lacks of goal.
 func (m *mirror) copySome(c *shadow, goal extent) (done bool, err error) {
 	switch {
 	case c.awaitsSnapshot() && c.want.blob() != goal.blob(), m.s.awaitsCompaction(c.group):
@@ -264,7 +264,8 @@ func (m *mirror) copySome(c *shadow, goal extent) (done bool, err error) {
 	return false, err
 }
 
-// relate compares a group that the mirror already had with the authority's log, and cuts whatever differs.
+// relate compares a group that the mirror backend already had with the authoritative backend's log, and cuts whatever
+// differs.
 func (m *mirror) relate(c *shadow) error {
 	if !c.erased && continues(c.have.state, c.want.state) {
 		agreed, err := lastAgreed(c.want.state.Base.Index, min(c.have.last, c.want.last), func(index uint64) (bool, error) {
@@ -321,8 +322,8 @@ func (m *mirror) copyEntries(c *shadow) error {
 	return nil
 }
 
-// copySnapshot hard-links the snapshot into the mirror, or else copies its next chunk. It skips a snapshot that its
-// SnapshotWriter is still sending to the mirror.
+// copySnapshot hard-links the snapshot into the mirror backend, or else copies its next chunk. It skips a snapshot that
+// its SnapshotWriter is still sending to the mirror.
 func (m *mirror) copySnapshot(c *shadow) (done bool, err error) {
 	m.spent += 8 * turnCostBytes
 	if busy, err := m.findSnapshot(c); busy || err != nil || !c.awaitsSnapshot() {
@@ -331,8 +332,8 @@ func (m *mirror) copySnapshot(c *shadow) (done bool, err error) {
 	return false, m.copyChunk(c)
 }
 
-// findSnapshot finds out how much of the wanted snapshot the mirror has. If it has nothing, findSnapshot tries to
-// hard-link the authority's file.
+// findSnapshot finds out how much of the wanted snapshot the mirror backend has. If it has nothing, findSnapshot tries
+// to hard-link the authoritative backend's file.
 func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
 	s, b := m.s, &c.blob
 	if b.chunks > 0 || !c.awaitsSnapshot() {
@@ -372,7 +373,7 @@ func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
 	return false, nil
 }
 
-// noteBlobs updates the shadows with the blobs that were found in the mirror.
+// noteBlobs records, for each group, the stored snapshots (blobs) that were found in the mirror backend.
 func (m *mirror) noteBlobs(found []backend.Blob) {
 	for _, b := range found {
 		if c := m.shadows[b.Group]; c != nil && c.blob.id == b.BlobID {
@@ -424,9 +425,9 @@ func (m *mirror) noteRead(entries, bytes int) {
 	m.entrySum += int64(bytes)
 }
 
-// readUnmoved reads entries that the authority held at the last follow, and returns errMoved if they may have been
-// replaced since. If it returned the replacements, the mirror could begin with one log and end with another, and
-// comparing terms after a crash would not reveal that.
+// readUnmoved reads entries that the authoritative backend held at the last follow, and returns errMoved if they may
+// have been replaced since. If it returned the replacements, the mirror backend could begin with one log and end with
+// another, and comparing terms after a crash would not reveal that.
 func (m *mirror) readUnmoved(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := m.s.authority.Entries(g, first, last, max(maxBytes, 1))
 	switch {

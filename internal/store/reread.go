@@ -7,9 +7,9 @@ import (
 )
 
 // A verification says what the device held when it was read, which may be days ago. So a switch reads again everything
-// that was verified before the switch was requested. That reads only the mirror: the entries after the snapshot are
-// compared with the checksums that were found equal earlier, and everything else with its own checksums. The earlier
-// results stay valid meanwhile, so the mirror stays attached, and VERIFIED unchanged.
+// that was verified before the switch was requested. That reads only the mirror backend: the entries after the snapshot
+// are compared with the checksums that were found equal earlier, and everything else with its own checksums. The
+// earlier results stay valid meanwhile, so the mirror stays attached, and VERIFIED unchanged.
 
 // doubt marks everything that is verified so far to be read again.
 func (c *shadow) doubt() {

@@ -46,8 +46,8 @@ func (s *Store) noteRestored(id backend.BlobID) {
 	}
 }
 
-// wasRestored reports whether the pending switch may skip reading a snapshot, because a restore has verified it. Each
-// restore counts only once.
+// wasRestored reports whether the pending switch of backends may skip verifying a snapshot, because it was read and
+// checked when a state machine was restored from it. Each restore counts only once.
 func (m *mirror) wasRestored(b *shadowBlob) bool {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()

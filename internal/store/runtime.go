@@ -11,7 +11,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// openRuntime opens the runtime folder as s.mark.Folder. If the error matches folder.ErrUnfit, no watermark can be
+// openRuntime opens the runtime folder as s.mark.Folder. If the error matches folder.ErrUnfit, no sync watermark can be
 // kept. Without create, a missing folder is not created, and s.mark.Folder stays nil.
 func (s *Store) openRuntime(create bool) error {
 	o := &s.options
@@ -31,7 +31,7 @@ func (s *Store) openRuntime(create bool) error {
 	return nil
 }
 
-// renewRuntime recreates the watermark and its folder if they were deleted. It closes the notes of the last batch,
+// renewRuntime recreates the sync watermark and its folder if they were deleted. It closes the notes of the last batch,
 // which are the store's only other files there.
 func (s *Store) renewRuntime() {
 	s.lastBatch.mu.Lock()
@@ -39,7 +39,7 @@ func (s *Store) renewRuntime() {
 	s.mark.Renew(s.options.RuntimeDir, s.lastBatch.close)
 }
 
-// The file RUNTIME names the folder in which the host last kept its watermark, so that an offline tool need not be
+// The file RUNTIME names the folder in which the host last kept its sync watermark, so that an offline tool need not be
 // told. It is only a hint: that folder must pass the usual checks, and a watermark there counts only if its store id
 // and boot match.
 const (
@@ -54,7 +54,7 @@ func (s *Store) recallRuntimeDir() string {
 	return string(dir)
 }
 
-// rememberRuntimeDir writes RUNTIME, after a start has written its watermark to a real folder.
+// rememberRuntimeDir writes RUNTIME, after a start has written its sync watermark to a real folder.
 func (s *Store) rememberRuntimeDir() {
 	if s.mark.Folder == nil || s.options.RuntimeFS != nil {
 		return

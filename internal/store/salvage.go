@@ -21,7 +21,7 @@ import (
 // its disk does: every replica is stale, and the store takes a new id and loses its acceptance.
 
 // salvage replaces an authority that failed to open with the given cause. If it cannot, or should not, it returns that
-// cause, and leaves the authority as it was.
+// cause, and leaves the authoritative backend as it was.
 func (s *Store) salvage(cause error) error {
 	r := s.current()
 	driver, _ := s.options.driver(r.Authority.Backend)
@@ -64,16 +64,16 @@ func (s *Store) salvage(cause error) error {
 	return nil
 }
 
-// hasWayBack reports whether the store has a rollback mirror that opens. If that mirror is complete, an offline
-// rollback loses no write and no standing, unlike a salvage.
+// hasWayBack reports whether the store has a rollback mirror backend that opens. If that mirror is complete, an offline
+// rollback loses no write and no standing (whether the disk is known to be current), unlike a salvage.
 func (s *Store) hasWayBack() bool {
 	r := s.current()
 	return r.WayBack && r.Mirror.Created && r.Mismatch == "" && s.tryOpening(r.Mirror, readOnly) == nil
 }
 
-// staysDamaged opens the authority once more, and reports whether it is refused for its content or for a read that
-// fails at every try. Otherwise the cause may have been a failed write, a transient read error, or a volume that has
-// since been mounted, none of which has lost anything.
+// staysDamaged opens the authoritative backend once more, and reports whether it is refused for its content or for a
+// read that fails at every try. Otherwise the cause may have been a failed write, a transient read error, or a volume
+// that has since been mounted, none of which has lost anything.
 func (s *Store) staysDamaged(cause error) bool {
 	how := asAuthority // Some damage shows only in an opening for writing.
 	if errors.Is(cause, syscall.EIO) {
@@ -99,8 +99,8 @@ func (s *Store) openRemains(p record.Place) (backend.Remains, error) {
 	return driver.Salvage(backend.Options{Dir: p.Dir(s.options.Dir), Instance: p.Instance, FS: s.fs, IsLastHistory: s.recallEpochs(), Logger: s.log.With("backend", p.Backend)})
 }
 
-// copyRemains fills a new instance with stale replicas. Meanwhile STORE lists that instance in Dropping, so that it is
-// deleted after a crash.
+// copyRemains fills a new backend instance with stale replicas. Meanwhile STORE lists that instance in Dropping, so
+// that it is deleted after a crash.
 func (s *Store) copyRemains(remains backend.Remains, replicas []backend.Replica, fresh record.Place) error {
 	for _, wreck := range s.current().Dropping {
 		_ = s.deleteDropped(wreck) // This only makes room.

@@ -74,8 +74,8 @@ func (s *Store) readServed(p record.Place) (runs.Point, bool) {
 }
 
 // forgetServedEarlier is for a start that has found no RUNS. It deletes the SERVED files whose runs have led to this
-// disk. Only this start can tell which those are, and it may never open the mirror, as when that is paused. Without
-// STORE.sum, no build that writes SERVED has run here, so an upgrade need not wait for any mirror's volume.
+// disk. Only this start can tell which those are, and it may never open the mirror backend, as when that is paused.
+// Without STORE.sum, no build that writes SERVED has run here, so an upgrade need not wait for any mirror's volume.
 func (s *Store) forgetServedEarlier() {
 	if len(s.current().MirrorsOutside()) == 0 || disk.Lost(s.fs, filepath.Join(s.options.Dir, record.SumName), nil) {
 		return

@@ -17,7 +17,7 @@ import (
 const (
 	// sharePatience is how long a snapshot waits for the other backend to take one chunk.
 	sharePatience = 5 * time.Second
-	// A mirror gets no new snapshots while it has more undeleted dead ones than one for each group, plus
+	// A mirror backend gets no new snapshots while it has more undeleted dead ones than one for each group, plus
 	// spareSnapshots.
 	spareSnapshots = 64
 )
@@ -35,7 +35,7 @@ const (
 	linkedAndRead // linked, and read from the device because a switch was pending
 )
 
-// hasWhole reports whether the instance is known to have all of a snapshot. It needs mu.
+// hasWhole reports whether the backend instance is known to have all of a snapshot. It needs mu.
 func (i *instance) hasWhole(id backend.BlobID) bool { return i != nil && i.arrivals[id] > arriving }
 
 // inheritArrivals carries the record of complete snapshots over to a reopened mirror. They count as not yet read back.
@@ -71,8 +71,8 @@ func (w *SnapshotWriter) share(home *instance) error {
 	return nil
 }
 
-// mirrorKeepsUp reports whether the mirror should be given new snapshots as they are finished. If not, it later copies
-// those that it needs. A mirror that hangs deletes no snapshots, and must not accumulate them. It needs mu.
+// mirrorKeepsUp reports whether the mirror backend should be given new snapshots as they are finished. If not, it later
+// copies those that it needs. A mirror that hangs deletes no snapshots, and must not accumulate them. It needs mu.
 func (s *Store) mirrorKeepsUp() bool {
 	m, dead := s.follower, len(s.follower.garbage)
 	for id := range m.blobs {
@@ -199,7 +199,7 @@ func linkBlob(blob backend.Blob, from, to *instance) (bool, error) {
 	return err == nil, spoiling(err)
 }
 
-// sharesFile reports whether the mirror's file of a snapshot is the authority's.
+// sharesFile reports whether the mirror backend's file of a snapshot is the authoritative backend's.
 func (m *mirror) sharesFile(id backend.BlobID) bool {
 	if m.s.authority.sharer == nil || m.sharer == nil {
 		return false
@@ -219,8 +219,8 @@ func (i *instance) hasLinked(id backend.BlobID) bool {
 	return err == nil && disk.Linked(i.store.fs, file.Path)
 }
 
-// mirrorHasUnsavedSnapshots reports whether the mirror has every finished snapshot that a coming write may refer to. It
-// needs mu.
+// mirrorHasUnsavedSnapshots reports whether the mirror backend has every finished snapshot that a coming write may
+// refer to. It needs mu.
 func (s *Store) mirrorHasUnsavedSnapshots() bool {
 	for id, h := range s.blobs.held {
 		if h.unsaved && !s.ledger.names(id) && !s.follower.hasWhole(id) {

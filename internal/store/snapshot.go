@@ -17,15 +17,16 @@ type blobHolds struct {
 	writers  int
 	last     uint64 // the last number given out
 	doubtful []backend.BlobID
-	// mirrored are the blobs that the mirror keeps even when they are dead, because one of its own states refers to
-	// them, or is about to.
+	// mirrored are the blobs that the mirror backend keeps even when they are dead, because one of its own states
+	// refers to them, or is about to.
 	mirrored map[backend.BlobID]bool
 }
 
 type blobHold struct {
 	count int
-	// home is the instance that has the blob. It is the authority, except for a blob that was unfinished, or no longer
-	// referred to, at the time of a switch. It is nil for an unfinished blob whose home has been closed.
+	// home is the backend instance that has the blob. It is the authoritative backend, except for a blob that was
+	// unfinished, or no longer referred to, at the time of a switch. It is nil for an unfinished blob whose home has
+	// been closed.
 	home *instance
 	// unfinished is set until the blob's SnapshotWriter has finished it, and unsaved from then until that writer is
 	// released.
@@ -78,8 +79,8 @@ type blobHandle struct {
 	released bool // under Store.mu
 }
 
-// use calls do with the instance that has the blob. It holds the blob during the call, so that a Release from another
-// goroutine cannot get it deleted meanwhile.
+// use calls do with the backend instance that has the blob. It holds the blob during the call, so that a Release from
+// another goroutine cannot get it deleted meanwhile.
 func (b *blobHandle) use(do func(home *instance) error) error {
 	s := b.s
 	s.mu.Lock()
@@ -169,7 +170,7 @@ func (w *SnapshotWriter) storeChunk() {
 	w.chunks++
 }
 
-// Finish makes the bytes durable, in the mirror too if it can, and fills in h.Blob, h.Size and h.Sum.
+// Finish makes the bytes durable, in the mirror backend too if it can, and fills in h.Blob, h.Size and h.Sum.
 func (w *SnapshotWriter) Finish(h *backend.Snapshot) error {
 	if len(w.chunk) > 0 && w.err == nil {
 		w.storeChunk()

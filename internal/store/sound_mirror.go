@@ -12,8 +12,8 @@ import (
 // the rollback mirror has, verification goes on without the authority's copy. The damage stays listed, for its replica
 // to repair (damage.go).
 
-// passesOver reports whether err may be skipped, because it is damage in the authority and the mirror is a rollback
-// mirror. If so, it sets m.passedOver.
+// passesOver reports whether err may be skipped, because it is damage in the authoritative backend and the mirror
+// backend is a rollback mirror. If so, it sets m.passedOver.
 func (m *mirror) passesOver(err error) bool {
 	_, damage := errors.AsType[suspected](err)
 	if damage = damage && m.s.current().WayBack; damage {
@@ -22,10 +22,11 @@ func (m *mirror) passesOver(err error) bool {
 	return damage
 }
 
-// standsInUpTo returns the index up to which the mirror's entries from first on may be trusted without the authority's.
-// Those that an earlier pass has verified from the device always may. The others are a last resort, for when the
-// authority has confirmed damage, and need a hash (given.go) or a read-back that came from the mirror's files.
-// Confirmed damage in any group is enough, or a failing disk would hold the host up for lastingTime in each group.
+// standsInUpTo returns the index up to which the mirror backend's entries from first on may be trusted without the
+// authoritative backend's. Those that an earlier pass has verified from the device always may. The others are a last
+// resort, for when the authority has confirmed damage, and need a hash (given.go) or a read-back that came from the
+// mirror's files. Confirmed damage in any group is enough, or a failing disk would hold the host up for lastingTime in
+// each group.
 func (m *mirror) standsInUpTo(c *shadow, first uint64) uint64 {
 	if slices.ContainsFunc(m.s.Damage(), func(d Damage) bool { return d.Blob == 0 }) {
 		m.writing.Lock()
@@ -37,8 +38,8 @@ func (m *mirror) standsInUpTo(c *shadow, first uint64) uint64 {
 	return max(c.checked, c.onceChecked)
 }
 
-// readStandIn reads entries from the mirror in place of the authority's damaged ones, and checks them against their
-// hashes.
+// readStandIn reads entries from the mirror backend in place of the authoritative backend's damaged ones, and checks
+// them against their hashes.
 func (m *mirror) readStandIn(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := readMirror(m, g, first, last, maxBytes)
 	if err == nil {
@@ -52,10 +53,10 @@ func (m *mirror) readStandIn(g backend.GroupID, first, last uint64, maxBytes int
 	return entries, err
 }
 
-// wasReadBack reports whether everything in a newly opened rollback mirror has been compared, though it may lack later
-// writes. Only an attached mirror has a sync number. All that it had was compared before it was attached, and so was
-// each batch before it was given the next. That leaves the last batch, which must match its note, or needs no note if
-// it was previewed.
+// wasReadBack reports whether everything in a newly opened rollback mirror backend has been compared, though it may
+// lack later writes. Only an attached mirror has a sync number. All that it had was compared before it was attached,
+// and so was each batch before it was given the next. That leaves the last batch, which must match its note, or needs
+// no note if it was previewed.
 func (s *Store) wasReadBack(mirror *instance) bool {
 	noted, same := s.compareWithNoteBeside(s.current().Authority, mirror)
 	return s.current().WayBack && mirror.Sequence() != 0 && (same || !noted && mirror.previews())
@@ -72,7 +73,8 @@ func termAt(state *backend.State, index uint64) uint64 {
 	return term
 }
 
-// awaitsCheck reports whether a requested verification is still waiting for the check of the authority to end.
+// awaitsCheck reports whether a requested verification is still waiting for the check of the authoritative backend to
+// end.
 func (m *mirror) awaitsCheck() (bool, error) {
 	switch c := m.check; {
 	case !m.requested || c == nil:
@@ -87,7 +89,7 @@ func (m *mirror) awaitsCheck() (bool, error) {
 }
 
 // awaitsMending reports whether a requested verification should wait before it ends. It has skipped damage in the
-// authority, and waits up to repairPatience so that the operator learns whether the damage was repaired.
+// authoritative backend, and waits up to repairPatience so that the operator learns whether the damage was repaired.
 func (m *mirror) awaitsMending() bool {
 	if !m.requested || !m.passedOver {
 		return false

@@ -14,15 +14,15 @@ import (
 )
 
 // As its disk fills, a host gives up three things, in this order: the log that it keeps behind its snapshots, the
-// mirror, and new writes. This file measures the disk, drops the mirror and makes it again. The replicas give up the
-// other two, as [Store.Space] tells them. docs/internals/damage.md has the thresholds.
+// mirror backend, and new writes. This file measures the disk, drops the mirror and makes it again. The replicas give
+// up the other two, as [Store.Space] tells them. docs/internals/damage.md has the thresholds.
 
 const (
 	// spaceInterval is how often a backend is asked for its size, and failed upkeep tried again.
 	spaceInterval = time.Second
-	// lasting is how long a shortage must last before the mirror is dropped, and how long there must be room before it
-	// is made again. The second time doubles with each repetition, up to an hour, in case the mirror itself caused the
-	// shortage.
+	// lasting is how long a shortage must last before the mirror backend is dropped, and how long there must be room
+	// before it is made again. The second time doubles with each repetition, up to an hour, in case the mirror itself
+	// caused the shortage.
 	lasting = 20 * time.Second
 	// foresight sets when Space.Pressure begins to rise: this long before the log would fill the disk, at its present
 	// rate.
@@ -31,10 +31,10 @@ const (
 	brakingTime = 2 * time.Second
 )
 
-// Space says how much room the authority's disk has.
+// Space says how much room the authoritative backend's disk has.
 type Space struct {
 	// Pressure is the share of their usual log that the replicas should drop to save space. It is 0 while there is
-	// plenty of room, and reaches 1 before the mirror is dropped or a write is refused.
+	// plenty of room, and reaches 1 before the mirror backend is dropped or a write is refused.
 	Pressure float64
 	// Full means that what is left is needed for compaction, so writes that add data should be refused.
 	Full bool
@@ -44,7 +44,7 @@ type Space struct {
 	SnapshotBytes int64
 }
 
-// space is what is known of the authority's disk. It is under Store.mu.
+// space is what is known of the authoritative backend's disk. It is under Store.mu.
 type space struct {
 	usedBytes, freeBytes int64
 	measureAt, tidyAt    time.Duration
@@ -54,14 +54,14 @@ type space struct {
 	// final size.
 	unfinishedBytes, admittedBytes int64
 	judged                         bool // there has been a verdict since the start
-	// lasted is how long, as of judgedAt, the disk has been too full for the mirror, or has had room for a mirror that
-	// was dropped. returns counts how often a dropped mirror was made again.
+	// lasted is how long, as of judgedAt, the disk has been too full for the mirror backend, or has had room for a
+	// mirror that was dropped. returns counts how often a dropped mirror was made again.
 	lasted, judgedAt time.Duration
 	returns          int
-	// shortBytes counts the bytes written since the disk last had room for the mirror.
+	// shortBytes counts the bytes written since the disk last had room for the mirror backend.
 	shortBytes int64
-	// refusedUntil is a moment after a write to the mirror last found no space. Nothing else reveals a quota on the
-	// mirror's disk.
+	// refusedUntil is a moment after a write to the mirror backend last found no space. Nothing else reveals a quota on
+	// the mirror's disk.
 	refusedUntil time.Duration
 	// expected has the size of the largest snapshot that each caller of ExpectSnapshot may take.
 	expected map[any]int64
@@ -71,7 +71,7 @@ type space struct {
 	undeletable map[record.Place]time.Duration
 }
 
-// Space returns the latest assessment of the authority's disk. It never waits.
+// Space returns the latest assessment of the authoritative backend's disk. It never waits.
 func (s *Store) Space() Space { return *s.verdict.Load() }
 
 // ExpectSnapshot makes the store keep room for a snapshot of the given size, since a replica can drop its log only
@@ -149,7 +149,7 @@ func (s *Store) deadSnapshots() int {
 	return max(len(s.authority.garbage), mirrored)
 }
 
-// measureSpace asks the authority for its size.
+// measureSpace asks the authoritative backend for its size.
 func (s *Store) measureSpace(authority *instance) {
 	used := authority.DiskBytes()
 	free, _ := s.fs.Free(authority.dir) // only for the status
@@ -238,7 +238,7 @@ func (s *Store) refill(r *folder.Reserve, dir string, storedBytes int64) (freeBy
 }
 
 // judgeSpace computes and publishes the value of [Store.Space]. It returns the function that drops or remakes the
-// mirror, if either is due.
+// mirror backend, if either is due.
 func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func()) {
 	r, reserve, last, now := s.current(), authority.reserve, s.Space(), s.options.Now()
 	logRate := s.budget.LogRate()
@@ -282,8 +282,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	if last.Full {
 		writesNeed = mirrorNeeds // so that the verdict does not flap
 	}
-	// The mirror may have the only intact copy of what the authority cannot read, so it is not dropped until that
-	// damage is repaired.
+	// The mirror backend may have the only intact copy of what the authoritative backend cannot read, so it is not
+	// dropped until that damage is repaired.
 	expendable := s.knownFault() == nil
 	// Writes are not newly refused while a dropped mirror or dead snapshots are still being deleted.
 	relief := dropping || dead && room > 0 && !first
@@ -301,7 +301,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	s.verdict.Store(&next)
 
 	// A compaction takes space before it frees more, so that time does not count as a shortage, unless writes to the
-	// authority or the mirror are being refused.
+	// authoritative backend or the mirror backend are being refused.
 	compacting := (s.blobs.writers > 0 || dead) && !next.Full && now >= s.space.refusedUntil
 	short := r.Mirror.Exists() && (mirrorRoom < mirrorNeeds || now < s.space.refusedUntil)
 	roomy := awaited && !dropping && mirrorRoom >= mirrorNeeds
@@ -314,7 +314,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	if s.space.judgedAt = now; !short {
 		s.space.shortBytes = 0
 	}
-	// The mirror is dropped sooner if new entries are about to use up their share of the reserve.
+	// The mirror backend is dropped sooner if new entries are about to use up their share of the reserve.
 	half := reserve.Pieces(folder.AppendAllowance / 2)
 	switch {
 	case short && expendable && (s.space.lasted >= lasting || beside && forEntries <= half && s.space.shortBytes >= half):
@@ -332,8 +332,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	return nil
 }
 
-// evictMirror drops the mirror to free space, once the authority has been found complete, and records in STORE that it
-// was evicted.
+// evictMirror deletes the store's second backend (the mirror) to free space, once the backend that serves has been
+// checked to hold all the data. It records the eviction in the file STORE.
 func (s *Store) evictMirror() {
 	doomed, err := s.current().Mirror, error(nil)
 	if doomed.Created {
@@ -353,8 +353,8 @@ func (s *Store) evictMirror() {
 		if r.Mirror.Instance != doomed.Instance || !doomed.Exists() {
 			return errUnchanged
 		}
-		// An evicted rollback mirror is normally made again by itself. STORE cannot remember its outside folder, a
-		// pause or a mismatch, so a mirror with any of those waits for the operator.
+		// An evicted rollback mirror backend is normally made again by itself. STORE cannot remember its outside
+		// folder, a pause or a mismatch, so a mirror with any of those waits for the operator.
 		pending, returns := r.Pending, r.WayBack && doomed.Parent == "" && !r.Paused && r.Mismatch == ""
 		r.DropMirror()
 		r.Evicted, r.Abandoned, r.WayBack = doomed.Backend, pending, returns
@@ -367,9 +367,9 @@ func (s *Store) evictMirror() {
 	s.log.Error("the disk is nearly full, so the mirror is deleted; to switch to it now needs a new copy", "backend", doomed.Backend)
 }
 
-// evictIfShort is for a mirror that has failed for lack of space, and so is lost anyway. If the disk is still too full,
-// it evicts the mirror at once, instead of letting it be copied afresh. It does nothing, and reports false, during a
-// start or Close.
+// evictIfShort is for a mirror backend that has failed for lack of space, and so is lost anyway. If the disk is still
+// too full, it evicts the mirror at once, instead of letting it be copied afresh. It does nothing, and reports false,
+// during a start or Close.
 func (s *Store) evictIfShort() bool {
 	s.mu.Lock()
 	open := !s.closing && !s.starting
@@ -381,7 +381,7 @@ func (s *Store) evictIfShort() bool {
 	return open
 }
 
-// remakeMirror begins a new copy of the rollback mirror that evictMirror has dropped.
+// remakeMirror begins a new copy of the rollback mirror backend that evictMirror has dropped.
 func (s *Store) remakeMirror() {
 	err := s.amend(func(r *record.Record) error {
 		if r.Evicted == "" || !r.WayBack {
@@ -397,11 +397,11 @@ func (s *Store) remakeMirror() {
 	}
 }
 
-// mirrorLacksRoom reports whether a write to the mirror has just found no space. It needs mu.
+// mirrorLacksRoom reports whether a write to the mirror backend has just found no space. It needs mu.
 func (s *Store) mirrorLacksRoom() bool { return s.options.Now() < s.space.refusedUntil }
 
-// mirrorMayWait notes that a mirror's write has found no space, and reports whether that mirror is
-// still wanted. If so the write waits, and the writer detaches the mirror as it would any slow one.
+// mirrorMayWait notes that a mirror backend's write has found no space, and reports whether that mirror is still
+// wanted. If so the write waits, and the writer detaches the mirror as it would any slow one.
 func (s *Store) mirrorMayWait(i *instance) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

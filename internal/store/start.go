@@ -35,8 +35,8 @@ func (s *Store) start() error {
 	s.atStart = freshness.Judge(evidence)
 	verdict, found := s.atStart.Disk, evidence.Mark
 	// The mirror is attached before STORE gets a sync number that the mirror may lack. It is also attached before
-	// standings are lowered. Otherwise a crash could leave the authority two batches ahead, and after an offline
-	// rollback that backend would be mistaken for a newer disk.
+	// standings are lowered. Otherwise a crash could leave the authoritative backend two batches ahead, and after an
+	// offline rollback that backend would be mistaken for a newer disk.
 	complete, mirroredUpTo := s.mirror.expected != nil, evidence.Sequence
 	if !complete && verdict == freshness.Current && found.Mirrored == s.current().Pair() {
 		complete, mirroredUpTo = true, found.Sequence
@@ -79,8 +79,8 @@ func (s *Store) start() error {
 	return s.markStart(complete, witnessInRecord, evidence.MemoryRestored)
 }
 
-// gatherEvidence opens the authority, and collects all that bears on whether the disk is current. It also draws
-// the boot, the random number that names this run, and adds that to the history.
+// gatherEvidence opens the authoritative backend, and collects all that bears on whether the disk is current. It also
+// draws the boot, the random number that names this run, and adds that to the history.
 func (s *Store) gatherEvidence() (e freshness.Evidence, boot uint64, err error) {
 	e, err = s.recover()
 	if unreadable(err) && s.authority == nil {
@@ -129,8 +129,8 @@ func (s *Store) beginBoot(r *record.Record, boot uint64, e freshness.Evidence) {
 	r.Boot, r.PriorBoot = boot, priorBoot
 }
 
-// markStart ends a start by writing its watermark. complete says that the mirror has every acknowledged batch, and
-// witnessInRecord that the flag InStep stays set as the mirror's witness.
+// markStart ends a start by writing its sync watermark. complete says that the mirror backend has every acknowledged
+// batch, and witnessInRecord that the flag InStep stays set as the mirror's witness.
 func (s *Store) markStart(complete, witnessInRecord, memoryRestored bool) error {
 	// Without a valid watermark, the transport's counters (tallies) may belong to another copy of the store that is
 	// running. They are not needed either, since at worst they would make the replicas unproven, which those are
@@ -177,7 +177,7 @@ func (s *Store) lower(e freshness.Evidence) error {
 			return errUnchanged
 		}
 		if v.Disk == freshness.Behind {
-			// Lowering the standings takes a sync number, which could make the disk appear to have reached the
+			// Lowering the standings takes a sync number, which could make the disk appear to have reached the sync
 			// watermark. So STORE must first stop naming the watermark's boot. The operator's acceptance stays with the
 			// newer disk, which may yet come back.
 			r.Boot, r.PriorBoot, r.LeftMarks, r.Accepted = 0, 0, nil, false
@@ -189,7 +189,7 @@ func (s *Store) lower(e freshness.Evidence) error {
 	}
 	if e.TakenUpStale {
 		// The offline rollback's batch took no new sync number, and may have lowered the number by one. STORE and the
-		// watermark must move on to a number that the backend never had without that batch.
+		// sync watermark must move on to a number that the backend never had without that batch.
 		s.sequence += 2
 	}
 	var updates []backend.Update
@@ -200,7 +200,7 @@ func (s *Store) lower(e freshness.Evidence) error {
 			updates = append(updates, backend.Update{Group: state.Group, State: &state})
 		}
 	}
-	// Even if no replica is lowered, the authority's sync number must catch up with the one in STORE.
+	// Even if no replica is lowered, the authoritative backend's sync number must catch up with the one in STORE.
 	if len(updates) == 0 && s.authority.Sequence() == s.sequence {
 		return nil
 	}
@@ -210,7 +210,7 @@ func (s *Store) lower(e freshness.Evidence) error {
 	return s.commit(s.authority, updates)
 }
 
-// TakenOnTrust reports whether this start has found no watermark, and has kept replicas proven only because of
+// TakenOnTrust reports whether this start has found no sync watermark, and has kept replicas proven only because of
 // [Options.TrustDisk].
 func (s *Store) TakenOnTrust() bool { return s.atStart.TakenOnTrust }
 

@@ -95,7 +95,8 @@ func (m *mirror) report() {
 	s.progress = p
 }
 
-// lastSurvey caches the result of survey for estimate, with its time and the authority's sync number at that time.
+// lastSurvey caches the result of survey for estimate, with its time and the authoritative backend's sync number at
+// that time.
 type lastSurvey struct {
 	left     backlog
 	at       time.Duration
@@ -126,7 +127,7 @@ func (m *mirror) estimate() backlog {
 	return last.left
 }
 
-// ownBytes estimates the space that deleting the mirror would free.
+// ownBytes estimates the space that deleting the mirror backend would free.
 func (m *mirror) ownBytes(r *record.Record) int64 {
 	bytes, shares := m.DiskBytes(), m.s.expectsToShare(r.Authority, r.Mirror)
 	for _, c := range m.shadows {
@@ -187,7 +188,7 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// heldUp says what is delaying the work on the mirror, or returns "". It needs mu.
+// heldUp says what is delaying the work on the mirror backend, or returns "". It needs mu.
 func (s *Store) heldUp() string {
 	if f := s.follower; f != nil && f.closing {
 		for _, h := range s.blobs.held {

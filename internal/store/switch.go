@@ -42,7 +42,7 @@ const (
 // approach is the state of one pending switch.
 type approach struct {
 	pending bool
-	// rounds counts the passes since the mirror was first verified in full.
+	// rounds counts the passes since the mirror backend was first verified in full.
 	rounds int
 	// close says that only recent writes are left to copy and verify.
 	close bool
@@ -91,9 +91,9 @@ func (s *Store) awaitSwitch() {
 	s.hold = nil
 }
 
-// intend notes whether a switch is pending. A newly requested switch trusts nothing that was read before it, so
-// everything is marked to be read again (reread.go). A backend that may answer reads from its memory is reopened for
-// that.
+// intend notes whether a switch to the mirror backend is pending. A newly requested switch must verify the mirror
+// afresh, so all of its data is marked to be read again (reread.go). A backend that may answer reads from its memory is
+// reopened for that.
 func (m *mirror) intend(pending bool) {
 	if pending == m.approach.pending {
 		return
@@ -158,7 +158,8 @@ func (m *mirror) nearSwitch() (bool, error) {
 	return true, err
 }
 
-// trySwitch pauses the writer, proves the mirror equal to the authority, and makes it the authority.
+// trySwitch pauses the writer, proves the mirror backend equal to the authoritative backend, and makes it the
+// authority.
 func (m *mirror) trySwitch() error {
 	candidate := m.instance
 	err := m.whileHeld(m.approach.patience(), func(h *hold) error {
@@ -197,8 +198,8 @@ func (m *mirror) stampForSwitch() error {
 	return spoiling(m.Attest())
 }
 
-// whileHeld pauses the writer for about patience at most, and calls do once the shadows reflect all that the writer has
-// saved.
+// whileHeld pauses the store's writer for about patience at most, and calls do once m's record of each group (its
+// shadow) reflects all that the writer has synced.
 func (m *mirror) whileHeld(patience time.Duration, do func(*hold) error) error {
 	s := m.s
 	if err := m.sync(); err != nil { // so that little is left to sync under the hold
@@ -247,7 +248,7 @@ func (s *Store) holds(h *hold) bool {
 	return s.hold == h
 }
 
-// goesOn reports whether h is still in force, and tells the writer that the mirror is making progress.
+// goesOn reports whether h is still in force, and tells the writer that the mirror backend is making progress.
 func (s *Store) goesOn(h *hold) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -18,8 +18,8 @@ import (
 
 const unseenName, unseenMagic = "UNSEEN", "AFLOATU2"
 
-// unseenMirror identifies a mirror whose sync number a start could not read, with the sync number that the authority
-// had then. After the start, changing it needs recordMu too.
+// unseenMirror identifies a mirror backend whose sync number a start could not read, with the sync number that the
+// authoritative backend had then. After the start, changing it needs recordMu too.
 type unseenMirror struct{ instance, authority uint64 }
 
 func (s *Store) unseenPath() string { return filepath.Join(s.options.Dir, unseenName) }
@@ -48,8 +48,8 @@ func (s *Store) carryUnseen(next *record.Record) {
 	}
 }
 
-// forgetUnseen deletes UNSEEN once the mirror has been found to be no newer. It must come before the first write to
-// that mirror, which would make it look newer.
+// forgetUnseen deletes UNSEEN once the mirror backend has been found to be no newer. It must come before the first
+// write to that mirror, which would make it look newer.
 func (m *mirror) forgetUnseen() error {
 	s := m.s
 	if m.unseen.instance != m.place.Instance {

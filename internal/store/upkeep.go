@@ -7,8 +7,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// upkeep does one step of freeing the authority's unused space. It has a goroutine to itself, so that a mirror that
-// hangs cannot make the disk fill.
+// upkeep does one step of freeing the authoritative backend's unused space. It has a goroutine to itself, so that a
+// mirror that hangs cannot make the disk fill.
 func (s *Store) upkeep() bool {
 	if err := s.checkFolder(); err != nil { // an idle store would not find out otherwise
 		_ = s.stop(err)

@@ -29,9 +29,9 @@ const (
 
 // verified is the content of VERIFIED. The zero value says that nothing is verified.
 type verified struct {
-	// mirror is the instance that was read.
+	// mirror is the backend instance that was read.
 	mirror uint64
-	// records is the checksum of the authority's records when its sync number was sequence.
+	// records is the checksum of the authoritative backend's records when its sync number was sequence.
 	sequence uint64
 	records  string
 	groups   map[backend.GroupID]verifiedGroup
@@ -84,7 +84,7 @@ func decodeVerified(b []byte) (v verified, ok bool) {
 
 func (s *Store) verifiedPath() string { return filepath.Join(s.options.Dir, verifiedName) }
 
-// readVerified returns the zero value for a file that is missing, unreadable or of another mirror.
+// readVerified returns the zero value for a file that is missing, unreadable or of another mirror backend.
 func (s *Store) readVerified() verified {
 	b, _ := disk.ReadFile(s.fs, s.verifiedPath())
 	if v, ok := decodeVerified(b); ok && v.mirror == s.current().Mirror.Instance {
@@ -105,8 +105,8 @@ func (s *Store) forgetVerified() error {
 	return nil
 }
 
-// recall restores, in the shadow of a newly opened mirror, what was verified before. It checks only the last verified
-// entry: by Log Matching, a log that has that entry has all the earlier ones.
+// recall restores, in the shadow (what is known of one group in the mirror) of a newly opened mirror, what was verified
+// before. It checks only the last verified entry: by Log Matching, a log that has that entry has all the earlier ones.
 func (v *verified) recall(c *shadow, mirror backend.Source) {
 	saved, state := v.groups[c.group], c.have.state
 	if state == nil || saved.incarnation != state.Incarnation {

@@ -37,9 +37,8 @@ func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 	return false, err
 }
 
-// verifyEntries compares the next range. If the copy has read
-// that range from the authority, it need not be read a second time. Entries that
-// the writer gave to both backends are read from both.
+// verifyEntries compares the next range. If the copy has read that range from the authoritative backend, it need not be
+// read a second time. Entries that the writer gave to both backends are read from both.
 func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 	if first > c.checked {
 		c.digests = c.digests.within(first-1, everything)
@@ -104,7 +103,8 @@ func (m *mirror) verifyChunk(c *shadow) error {
 	readBoth := b.copied < c.wantChunks() && !b.linked
 	chunk, err := readMirrorChunk(m, b.id, b.checked)
 	if err != nil {
-		// Damage to a shared file counts as the authority's, and the replica's repair replaces it in both backends.
+		// Damage to a shared file counts as the authoritative backend's, and the replica's repair replaces it in both
+		// backends.
 		_, damage := m.readAuthorityChunk(b.id, b.checked)
 		if b.linked && m.passesOver(damage) {
 			b.checked = b.chunks
@@ -141,7 +141,7 @@ func (m *mirror) verifyChunk(c *shadow) error {
 	return nil
 }
 
-// verifyRecords checks that the mirror reads back the records that it was given, and no others.
+// verifyRecords checks that the mirror backend reads back the records that it was given, and no others.
 func (m *mirror) verifyRecords() error {
 	stored, err := m.records()
 	if err != nil {
@@ -222,7 +222,7 @@ func (m *mirror) rereadIfDue(written int) (bool, error) {
 	return true, unopenable(hindersStart(err))
 }
 
-// unopenable turns an error in the files that the mirror's next Open needs into a mismatch.
+// unopenable turns an error in the files that the mirror backend's next Open needs into a mismatch.
 func unopenable(err error) error {
 	if err == nil {
 		return nil
@@ -230,8 +230,8 @@ func unopenable(err error) error {
 	return unlessPassing(err, mismatch("it could not be opened again: "+err.Error()))
 }
 
-// readMirror reads entries from the mirror that should add up to the given number of bytes. A failed read counts as a
-// mismatch.
+// readMirror reads entries from the mirror backend that should add up to the given number of bytes. A failed read
+// counts as a mismatch.
 func readMirror(mirror backend.Source, g backend.GroupID, first, last uint64, bytes int) ([]backend.Entry, error) {
 	theirs, err := mirror.Entries(g, first, last, bytes+1)
 	if err != nil || len(theirs) == 0 {

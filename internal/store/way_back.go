@@ -17,8 +17,9 @@ import (
 // those may stop the authority, since one cause can strike the mirrors of all hosts at once.
 
 const (
-	// hangPatience is how long the writer waits for a rollback mirror that makes no progress, before it treats the
-	// mirror as hung. The wait must cost less than an election, since the host's groups may have no replica to spare.
+	// hangPatience is how long the writer waits for a rollback mirror backend that makes no progress, before it treats
+	// the mirror as hung. The wait must cost less than an election, since the host's groups may have no replica to
+	// spare.
 	hangPatience = 500 * time.Millisecond
 	// Load slows both backends. So for each batch the rollback mirror also gets loadSyncs times as long as the
 	// authority took.
@@ -29,27 +30,28 @@ const (
 
 func (s *Store) hangPatience() time.Duration { return cmp.Or(s.options.hangPatience, hangPatience) }
 
-// needsWayBack reports whether an earlier release may be able to read the mirror, and not the authority.
+// needsWayBack reports whether an earlier release may be able to read the mirror backend, and not the authoritative
+// backend.
 func needsWayBack(r *record.Record) bool {
 	return r.WayBack && r.Mirror.Exists() && r.Authority.Backend != oldestBackend
 }
 
-// keepsWayBack reports whether the next batch must reach the rollback mirror before it is acknowledged. It is false
-// without Run, since nothing else could make progress while the writer waited. It needs mu.
+// keepsWayBack reports whether the next batch must reach the rollback mirror backend before it is acknowledged. It is
+// false without Run, since nothing else could make progress while the writer waited. It needs mu.
 func (s *Store) keepsWayBack() bool {
 	r := s.current()
 	return s.running && s.err == nil && s.completePair == r.Pair() && needsWayBack(r) && !r.Paused && r.Mismatch == ""
 }
 
-// wayBackIsAway reports whether the next batch must reach the rollback mirror, and that mirror cannot take it yet. It
-// needs mu.
+// wayBackIsAway reports whether the next batch must reach the rollback mirror backend, and that mirror cannot take it
+// yet. It needs mu.
 func (s *Store) wayBackIsAway() bool {
 	a := s.attached
 	return s.keepsWayBack() && !s.closing && (a == nil || a.leaving || !a.witnessTried && s.lacksWitness())
 }
 
-// awaitMirror makes the writer wait, before a batch, for the rollback mirror to be ready and for any hold to end. It
-// needs mu.
+// awaitMirror makes the writer wait, before a batch, for the rollback mirror backend to be ready and for any hold to
+// end. It needs mu.
 func (s *Store) awaitMirror() {
 	for again := true; again; again = s.wayBackIsAway() {
 		s.awaitWayBack()
@@ -57,8 +59,8 @@ func (s *Store) awaitMirror() {
 	}
 }
 
-// awaitWayBack waits until the rollback mirror can take a batch. After hangPatience it gives up, and the mirror no
-// longer counts as complete. It needs mu, and releases it meanwhile.
+// awaitWayBack waits until the rollback mirror backend can take a batch. After hangPatience it gives up, and the mirror
+// no longer counts as complete. It needs mu, and releases it meanwhile.
 func (s *Store) awaitWayBack() {
 	if !s.wayBackIsAway() {
 		return
@@ -85,8 +87,8 @@ type watch struct {
 
 func newWatch(limit time.Duration) watch { return watch{time.Tick(tick), limit} }
 
-// awaitWayBack returns the outcome of a delivery to the rollback mirror, or errSlow if that mirror hangs or has no
-// space.
+// awaitWayBack returns the outcome of a delivery to the rollback mirror backend, or errSlow if that mirror hangs or has
+// no space.
 func (d *delivery) awaitWayBack(syncTime time.Duration) error {
 	s := d.to.mirror.store
 	for wait := newWatch(s.hangPatience() + loadSyncs*syncTime); wait.left > 0; wait.left -= tick {
@@ -111,8 +113,8 @@ func (s *Store) setOutrun(outrun bool) {
 	s.wayBackOutrun = outrun
 }
 
-// awaitCatchingUp keeps the writer paused in a hold for as long as the mirror makes progress. It needs mu, and releases
-// it meanwhile.
+// awaitCatchingUp keeps the writer paused in a hold for as long as the mirror backend makes progress. It needs mu, and
+// releases it meanwhile.
 func (s *Store) awaitCatchingUp(h *hold) {
 	for wait, steps := newWatch(s.hangPatience()), h.steps; s.hold == h && wait.left > 0 && !s.closing && !s.mirrorLacksRoom() && !s.current().Paused; {
 		s.mu.Unlock()
@@ -127,8 +129,8 @@ func (s *Store) awaitCatchingUp(h *hold) {
 	}
 }
 
-// supplyWayBack gives the rollback mirror the snapshots that a batch refers to, if it missed them when they were
-// finished. It does nothing for a mirror on another disk, since that copy would take too long. It needs mu, and
+// supplyWayBack gives the rollback mirror backend the snapshots that a batch refers to, if it missed them when they
+// were finished. It does nothing for a mirror on another disk, since that copy would take too long. It needs mu, and
 // releases it meanwhile.
 func (s *Store) supplyWayBack(updates []backend.Update) {
 	if s.current().LiesApart() {
@@ -146,8 +148,8 @@ func (s *Store) supplyWayBack(updates []backend.Update) {
 	}
 }
 
-// detachToReopen detaches the mirror so that it can be reopened. A rollback mirror first gets the batch in flight, and
-// the next batch waits until it is attached again.
+// detachToReopen detaches the mirror backend so that it can be reopened. A rollback mirror first gets the batch in
+// flight, and the next batch waits until it is attached again.
 func (m *mirror) detachToReopen() {
 	s := m.s
 	s.mu.Lock()
@@ -159,7 +161,7 @@ func (m *mirror) detachToReopen() {
 	s.attached = nil
 }
 
-// isAwaited reports whether the writer is waiting for the mirror to be attached before it begins another batch.
+// isAwaited reports whether the writer is waiting for the mirror backend to be attached before it begins another batch.
 func (m *mirror) isAwaited() bool {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()

@@ -31,19 +31,21 @@ import (
 
 const (
 	witnessMagic = "AFLOATW1"
-	// witnessRetry is how long a mirror goes without a witness after one could not be written.
+	// witnessRetry is how long a mirror backend goes without a witness (the durable record that the mirror has every
+	// acknowledged write) after one could not be written.
 	witnessRetry = 5 * time.Second
-	// witnessed is passed in place of the watermark's sync number when it is the witness that shows the mirror to be
-	// complete.
+	// witnessed is passed in place of the sync watermark's sync number when it is the witness that shows the mirror
+	// backend to be complete.
 	witnessed = everything - 1
 )
 
 type witness struct {
-	// syncing is the mirror that is synced for each batch, or nil. It is set under that mirror's writing lock.
+	// syncing is the mirror backend that is synced for each batch, or nil. It is set under that mirror's writing lock.
 	syncing atomic.Pointer[instance]
 	// notes has the open note files, by path. It is under the same lock.
 	notes map[string]disk.File
-	// written says that the witness is durable. It is valid only while syncing is unchanged.
+	// written says that the witness (the durable record that the mirror has every acknowledged write) is durable. It is
+	// valid only while syncing is unchanged.
 	written atomic.Bool
 	// stood says that this start found a valid WITNESS from the last run. It is remembered because some mirrors are
 	// opened only after the file has come to name another boot.
@@ -53,7 +55,7 @@ type witness struct {
 	// stands has the paths at which a WITNESS that names this boot may exist. One beside a former authority becomes
 	// valid again after a switch back to that backend.
 	stands map[string]bool
-	// lapsed is the last attachment whose mirror has missed a batch.
+	// lapsed is the last attachment whose mirror backend has missed a batch.
 	lapsed *attachment
 }
 
@@ -80,23 +82,24 @@ func (s *Store) isOlder(mirror, authority record.Place) bool {
 	return rank(mirror) >= 0 && rank(mirror) < max(rank(authority), 1)
 }
 
-// needsWitness reports whether bearWitness is due: a rollback mirror is attached, and either is not yet synced for each
-// batch, or still uses notes although the flag in STORE would now do.
+// needsWitness reports whether bearWitness is due: a rollback mirror backend is attached, and either is not yet synced
+// for each batch, or still uses notes although the flag in STORE would now do.
 func (m *mirror) needsWitness() bool {
 	s, r := m.s, m.s.current()
 	lacks := s.witness.syncing.Load() != m.instance || !r.InStep && s.witnessFitsRecord(r)
 	return m.attachment != nil && m.mayHaveWitness() && lacks && s.options.Now() >= m.witnessAt
 }
 
-// lacksWitness reports whether a rollback mirror is attached without a durable witness, so that the old release could
-// not roll back to it after a power loss. It needs mu.
+// lacksWitness reports whether a rollback mirror backend is attached without a durable witness, so that the old release
+// could not roll back to it after a power loss. It needs mu.
 func (s *Store) lacksWitness() bool {
 	a := s.attached
 	return a != nil && a.mayHaveWitness && (s.witness.syncing.Load() != a.mirror || !s.witness.written.Load())
 }
 
-// witnessSyncs is how much extra time the writer allows the mirror for the witness's syncs on the same disk, as a
-// multiple of the authority's sync time: two for a batch, three more while bearWitness runs, and one to spare.
+// witnessSyncs is how much extra time the writer allows the mirror backend for the witness's syncs on the same disk, as
+// a multiple of the authoritative backend's sync time: two for a batch, three more while bearWitness runs, and one to
+// spare.
 func (a *attachment) witnessSyncs() time.Duration {
 	switch {
 	case a.mirror.store.witness.syncing.Load() == a.mirror:
@@ -107,9 +110,10 @@ func (a *attachment) witnessSyncs() time.Duration {
 	return 0
 }
 
-// bearWitness syncs the mirror, has it synced for each batch from now on, and then writes the witness. The file names
-// the current boot, so that it lapses at the next start of any build. A start that renews the file passes its own boot
-// as nextBoot, so that the file names it before STORE does.
+// bearWitness syncs the mirror backend, has it synced for each batch from now on, and then writes the witness (the
+// durable record that the mirror has every acknowledged write). The file names the current boot, so that it lapses at
+// the next start of any build. A start that renews the file passes its own boot as nextBoot, so that the file names it
+// before STORE does.
 func (m *mirror) bearWitness(nextBoot uint64) error {
 	s, w, r := m.s, &m.s.witness, m.s.current()
 	w.written.Store(false)
@@ -170,16 +174,16 @@ func (s *Store) writeWitness(r *record.Record, mirror record.Place, nextBoot uin
 	return disk.ReplaceFile(s.options.FS, s.witnessPath(), record.AppendNumbers(nil, witnessMagic, r.Authority.Instance, mirror.Instance, r.Boot, cmp.Or(nextBoot, r.Boot)))
 }
 
-// carryWitness keeps the last run's witness valid through a start that does not open the mirror. That start must know
-// that the mirror has the authority's very last batch, since a serving host can acknowledge the entries that it has
-// found without another write.
+// carryWitness keeps the last run's witness valid through a start that does not open the mirror backend. That start
+// must know that the mirror has the authoritative backend's very last batch, since a serving host can acknowledge the
+// entries that it has found without another write.
 func (s *Store) carryWitness(nextBoot uint64) {
 	if s.witnessStands() {
 		_ = s.writeWitness(s.current(), s.current().Mirror, nextBoot) // bearWitness tries again once the mirror is attached, and warns
 	}
 }
 
-// syncNote writes and syncs a batch's note, in place. It needs the mirror's writing lock.
+// syncNote writes and syncs a batch's note, in place. It needs the mirror backend's writing lock.
 func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
 	path := s.notePathOf(sequence)
 	f := s.witness.notes[path]
@@ -195,8 +199,9 @@ func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
 	return disk.Write{File: f, Bytes: note}.Save()
 }
 
-// keepWitnessTrue durably removes the witness unless the mirror has synced the batch. It is called before each batch is
-// acknowledged. d is the batch's delivery, or nil, and taken says whether the mirror has stored the batch.
+// keepWitnessTrue durably removes the witness (the durable record that the mirror has every acknowledged write) unless
+// the mirror backend has synced the batch. It is called before each batch is acknowledged. d is the batch's delivery,
+// or nil, and taken says whether the mirror has stored the batch.
 func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 	w := &s.witness
 	if taken && w.syncing.Load() == d.to.mirror {
@@ -227,7 +232,8 @@ func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 	return nil
 }
 
-// witnessStands reports whether the last run has left a witness for the present mirror.
+// witnessStands reports whether the last run has left a witness (the durable record that the mirror has every
+// acknowledged write) for the present mirror backend.
 func (s *Store) witnessStands() bool {
 	return s.witnessNames(s.current().Authority, s.current().Mirror)
 }
@@ -250,8 +256,8 @@ func (s *Store) witnessNames(authority, mirror record.Place) bool {
 	return ok && n[0] == authority.Instance && n[1] == mirror.Instance && boot != 0 && slices.Contains(n[2:], boot)
 }
 
-// matchesSyncedNote reports whether a mirror's last batch is one of the two that have a synced note, and was stored
-// correctly.
+// matchesSyncedNote reports whether a mirror backend's last batch is one of the two that have a synced note, and was
+// stored correctly.
 func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
 	_, same := s.compareWithNoteBeside(s.current().Authority, mirror)
 	return same
@@ -268,8 +274,8 @@ func (s *Store) compareWithNoteBeside(authority record.Place, mirror backend.Bac
 	return matchesNote(mirror, b)
 }
 
-// removeWitnessOf deletes the witness and the notes beside a dropped backend in another folder. Those in the store's
-// own folder stay, since they are reused.
+// removeWitnessOf deletes the witness (the durable record that the mirror has every acknowledged write) and the notes
+// beside a dropped backend in another folder. Those in the store's own folder stay, since they are reused.
 func (s *Store) removeWitnessOf(dropped record.Place) error {
 	if dropped.Parent == "" {
 		return nil
@@ -282,7 +288,7 @@ func (s *Store) removeWitnessOf(dropped record.Place) error {
 	return nil
 }
 
-// closeNotes closes the note files. It is called as the mirror is closed, when no batch is on its way to it.
+// closeNotes closes the note files. It is called as the mirror backend is closed, when no batch is on its way to it.
 func (w *witness) closeNotes() {
 	for _, f := range w.notes {
 		_ = f.Close() // each write was synced

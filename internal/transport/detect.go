@@ -6,8 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// detect advances each peer's Detector once in each beat, and acts on its verdict. It saves the tallies (memory.go)
-// first, so that the beat's keepalives echo fresh counts.
+// detect advances each peer's Detector once in each beat (timer tick), and acts on its verdict. It saves the tallies
+// (memory.go) first, so that the beat's keepalives echo fresh counts.
 func (t *Transport) detect() {
 	pace := Pace{ElectionTimeout: t.opts.ElectionTimeout}
 	timer := time.NewTimer(pace.Beat())

@@ -28,8 +28,8 @@ var (
 	errOtherLine = errors.New("the peer has opened newer lines")
 )
 
-// linesPerPeer is the most lines that a host accepts from one peer: one as its keeper, one for a fence, one for a relay
-// in each direction, and a spare.
+// linesPerPeer is the most lines that a host accepts from one peer: one as its keeper (a host that tracks how far
+// another's store has come), one for a fence, one for a relay in each direction, and a spare.
 const linesPerPeer = 5
 
 // tellKeepers keeps a line open to each of the host's keepers, starting when the store first has a point to send.

@@ -27,8 +27,8 @@ type peer struct {
 	// reported is the sum of silences in the peer's last MsgSilence. electionTimeout is the peer's, from its last
 	// handshake.
 	reported, electionTimeout atomic.Int64
-	// These belong to the goroutine of detect. sinceBeat is the time since the detector's last beat, and wantedAtBeat
-	// says whether the peer was wanted then.
+	// These belong to the goroutine of detect. sinceBeat is the time since the detector's last beat (timer tick), and
+	// wantedAtBeat says whether the peer was wanted then.
 	detector     Detector
 	sinceBeat    time.Duration
 	wantedAtBeat bool

@@ -9,8 +9,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// device is a replica's disk: a real folder and a simulated one. A simulated power cut copies both, as the cut would
-// leave them. The replica does not notice, and is later stopped cleanly. The next replica starts on the copy.
+// device is a replica's disk: a real folder and a simulated one. A simulated power cut copies both, as the consistent
+// cut would leave them. The replica does not notice, and is later stopped cleanly. The next replica starts on the copy.
 type device struct {
 	dir string
 	// memory is the simulated disk. Each change to it counts as a step. A storage engine may make changes on goroutines

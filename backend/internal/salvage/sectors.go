@@ -22,7 +22,8 @@ const (
 	sectorPatience = time.Second
 )
 
-// Options returns the options with which a salvage reads an instance. Nothing is written, and a sector that keeps giving EIO reads as zeros, which fail their checksum.
+// Options returns the options with which a salvage reads a backend instance. Nothing is written, and a sector that
+// keeps giving EIO reads as zeros, which fail their checksum.
 func Options(o backend.Options) backend.Options {
 	o.ReadOnly, o.Mend, o.Create = true, true, false
 	o.FS = &forgivingFS{FS: o.FS, bad: map[sector]bool{}}

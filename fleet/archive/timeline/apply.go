@@ -136,9 +136,9 @@ func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) boo
 	return c.save()
 }
 
-// Backup applies all remaining log entries, and returns the copy's cut as a backup that can be restored. The backup is
-// valid until the copy is changed or closed. Its id comes from the cut, and does not depend on the bytes that the state
-// machines write.
+// Backup applies all remaining log entries, and returns the copy's cut (restore point) as a backup that can be
+// restored. The backup is valid until the copy is changed or closed. Its id comes from the cut, and does not depend on
+// the bytes that the state machines write.
 func (c *Copy) Backup(ctx context.Context, apply Applier) (*archive.Backup, error) {
 	if err := c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > 0 }); err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// ErrEmpty means that an archive has no cut that can be restored.
+// ErrEmpty means that an archive has no cut (restore point) that can be restored.
 var ErrEmpty = errors.New("there is no cut that can be restored")
 
 // readsAtOnce is how many objects are read ahead.
@@ -27,8 +27,8 @@ func Last(ctx context.Context, store Store) (*Cut, error) {
 	return ReadCut(ctx, store, number)
 }
 
-// lastNumber returns the number of an archive's last cut, or 0 if it has none. If known is not nil, it first lists only
-// the cuts from known on, since listing a week's cuts takes over a hundred requests.
+// lastNumber returns the number of an archive's last cut (restore point), or 0 if it has none. If known is not nil, it
+// first lists only the cuts from known on, since listing a week's cuts takes over a hundred requests.
 func lastNumber(ctx context.Context, store Store, known *Cut) (uint64, error) {
 	var after string
 	if known != nil {
@@ -49,8 +49,8 @@ func lastNumber(ctx context.Context, store Store, known *Cut) (uint64, error) {
 	return 0, nil
 }
 
-// Newest returns the last cut that can be restored. known is nil, or a cut that the caller has read before. If the
-// archive no longer reaches as far as known, Newest reports it as damaged.
+// Newest returns the last cut (restore point) that can be restored. known is nil, or a cut that the caller has read
+// before. If the archive no longer reaches as far as known, Newest reports it as damaged.
 func Newest(ctx context.Context, store Store, known *Cut) (*Cut, error) {
 	number, err := lastNumber(ctx, store, known)
 	if err != nil {
@@ -80,7 +80,7 @@ func Before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
 	return last.before(ctx, store, at)
 }
 
-// before is Before for the archive that ends with this cut.
+// before is Before for the archive that ends with this cut (restore point).
 func (c *Cut) before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
 	found := c
 	if !at.IsZero() && c.Time.After(at) {
@@ -117,7 +117,7 @@ func (c *Cut) before(ctx context.Context, store Store, at time.Time) (*Cut, erro
 }
 
 // walk visits the cuts numbered after+1 to upTo in order, and checks the chain of hashes between them. previous is the
-// hash of the cut numbered after, or "" if that is unknown. It returns the hash of the last cut.
+// hash of the cut numbered after, or "" if that is unknown. It returns the hash of the last cut (restore point).
 func walk(ctx context.Context, store Store, after uint64, previous string, upTo uint64, visit func(*Cut) error) (string, error) {
 	err := readAhead(ctx, int(upTo-after), func(ctx context.Context, i int) (*Cut, error) { return ReadCut(ctx, store, after+1+uint64(i)) }, func(c *Cut) error {
 		if previous != "" && c.Previous != previous {
@@ -168,8 +168,9 @@ func readAhead[T any](ctx context.Context, n int, read func(context.Context, int
 	return all.Wait()
 }
 
-// Fence ends the archive to which known belongs, so that no archiver can add another cut. It is idempotent, and works
-// even if the last cut is damaged. Call [Newest] afterwards, to find any cut that was added before the fence.
+// Fence ends the archive to which known belongs, so that no archiver can add another cut (restore point). It is
+// idempotent, and works even if the last cut is damaged. Call [Newest] afterwards, to find any cut that was added
+// before the fence.
 func Fence(ctx context.Context, store Store, known *Cut) error {
 	for {
 		number, err := lastNumber(ctx, store, known)
@@ -233,8 +234,8 @@ func Floor(ctx context.Context, store Store, last *Cut, keep time.Duration, leas
 	return floor.Number, nil
 }
 
-// Prune deletes every cut and object that is not needed to restore the cuts from last.Oldest on. last must already be
-// stored.
+// Prune deletes every cut (restore point) and object that is not needed to restore the cuts from last.Oldest on. last
+// must already be stored.
 func Prune(ctx context.Context, store Store, last *Cut) error {
 	oldest, err := ReadCut(ctx, store, last.Oldest)
 	if err != nil {

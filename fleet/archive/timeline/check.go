@@ -13,7 +13,7 @@ import (
 
 // Summary describes an archive that [Check] has found intact.
 type Summary struct {
-	// First and Last are the first and the last cut that can be restored, and Cuts is how many can.
+	// First and Last are the first and the last cut (restore point) that can be restored, and Cuts is how many can.
 	First, Last *Cut
 	Cuts        int
 	// Uneven, unless it is nil, is the last cut after Last in which some groups had no quorum: see [Cut.Behind].
@@ -31,8 +31,8 @@ type Summary struct {
 }
 
 // Check reads every object that any cut needs, and verifies it against the chain of hashes. That needs no key. If
-// opener is not nil, or the last cut is not encrypted, it also reads that cut as a restore would, and checks that each
-// group's entries lead from its snapshot to the cut.
+// opener is not nil, or the last cut (restore point) is not encrypted, it also reads that cut as a restore would, and
+// checks that each group's entries lead from its snapshot to the cut.
 func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, error) {
 	var s Summary
 	last, err := Last(ctx, store)

@@ -56,7 +56,8 @@ type contents struct {
 	Hash   string                    `json:"hash"`
 	Groups map[afloat.GroupID]*Files `json:"groups"`
 	Named  uint64                    `json:"named"`
-	// Promoted means that the cut is being put into service, so a standby must no longer update the copy.
+	// Promoted means that the cut (restore point) is being put into service, so a standby must no longer update the
+	// copy.
 	Promoted bool `json:"promoted,omitempty"`
 }
 

@@ -31,7 +31,7 @@ var (
 // is never encrypted, and holds none of the application's data.
 type Cut struct {
 	Format int `json:"format"`
-	// Number is 1 for an archive's first cut. Previous is the Hash of the cut before.
+	// Number is 1 for an archive's first cut (restore point). Previous is the Hash of the cut before.
 	Number   uint64 `json:"number"`
 	Previous string `json:"previous,omitempty"`
 	// Time is the instant, by the archiver's clock. It rises from cut to cut.
@@ -51,8 +51,9 @@ type Cut struct {
 	Programs []string `json:"programs,omitempty"`
 	// Groups are in the order of their ids.
 	Groups []Group `json:"groups,omitempty"`
-	// Behind lists the groups that had no quorum, and so keep their positions from the previous cut. A cut with such
-	// groups is not consistent. LastInStep is then the number of the last cut in which no group was behind.
+	// Behind lists the groups that had no quorum, and so keep their positions from the previous cut. A cut (restore
+	// point) with such groups is not consistent. LastInStep is then the number of the last cut in which no group was
+	// behind.
 	Behind     []afloat.GroupID `json:"behind,omitempty"`
 	LastInStep uint64           `json:"last_in_step,omitempty"`
 
@@ -68,7 +69,7 @@ type Cut struct {
 	Hash string `json:"-"`
 }
 
-// Group is one group in a cut.
+// Group is one group in a cut (restore point).
 type Group struct {
 	Group       afloat.GroupID     `json:"group"`
 	Incarnation afloat.Incarnation `json:"incarnation,string"`
@@ -98,7 +99,7 @@ type Renewal struct {
 
 // Object describes a data object as it is stored, so that it can be checked without a key.
 type Object struct {
-	// After is the number of the archive's last cut when this object's data began to be collected.
+	// After is the number of the archive's last cut (restore point) when this object's data began to be collected.
 	After  uint64 `json:"after"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
@@ -114,8 +115,8 @@ func numberIn(name string) (number uint64, ok bool) {
 	return number, err == nil
 }
 
-// Restorable reports whether the cut is consistent, and every group has a snapshot. Snapshots are missing in the
-// archive's first cuts, and just after a group was added or had a gap in its log.
+// Restorable reports whether the cut (restore point) is consistent, and every group has a snapshot. Snapshots are
+// missing in the archive's first cuts, and just after a group was added or had a gap in its log.
 func (c *Cut) Restorable() bool {
 	return !c.Fence && len(c.Behind) == 0 && !slices.ContainsFunc(c.Groups, func(g Group) bool { return g.Base == 0 })
 }
@@ -129,7 +130,7 @@ func (c *Cut) Find(group afloat.GroupID) *Group {
 }
 
 // needsAfter returns the number of the oldest cut that matters for restoring c or any later cut. Only the cuts after
-// that number, and the objects begun after that cut, are needed.
+// that number, and the objects begun after that cut (restore point), are needed.
 func (c *Cut) needsAfter() uint64 {
 	after := c.Number
 	for i := range c.Groups {
@@ -180,7 +181,7 @@ func Append(ctx context.Context, store Store, last, c *Cut) error {
 	return store.Create(ctx, cutName(c.Number), data)
 }
 
-// ReadCut reads a cut. If the cut is missing, the error matches both [ErrDamaged] and [fs.ErrNotExist].
+// ReadCut reads a cut (restore point). If the cut is missing, the error matches both [ErrDamaged] and [fs.ErrNotExist].
 func ReadCut(ctx context.Context, store Store, number uint64) (*Cut, error) {
 	data, err := readObject(ctx, store, cutName(number))
 	if err != nil {

@@ -53,7 +53,8 @@ type Pack struct {
 	failure error
 }
 
-// NewPack begins a pack for a cut that follows the cut numbered after. If sealer is nil, the pack is not encrypted.
+// NewPack begins a pack for a cut (restore point) that follows the cut numbered after. If sealer is nil, the pack is
+// not encrypted.
 func NewPack(store Store, sealer archive.Sealer, after uint64) *Pack {
 	return &Pack{store: store, sealer: sealer, after: after}
 }
@@ -139,7 +140,7 @@ func (p *Pack) Err() error {
 }
 
 // Finish stores the remaining records, and may be called only after all other calls have returned. It returns the
-// objects to list in the cut, and the total size of the data that was added.
+// objects to list in the cut (restore point), and the total size of the data that was added.
 func (p *Pack) Finish(ctx context.Context) (objects []Object, bytes int64, err error) {
 	p.mu.Lock()
 	err = p.flushAndUnlock(ctx, 1)
@@ -169,7 +170,7 @@ func readStored(ctx context.Context, store Store, p part) ([]byte, error) {
 	return data, err
 }
 
-// readParts visits the records of some parts in order, each with the number of its cut.
+// readParts visits the records of some parts in order, each with the number of its cut (restore point).
 func readParts(ctx context.Context, store Store, opener archive.Opener, parts []part, visit func(cut uint64, r record) error) error {
 	type opened struct {
 		part

@@ -27,8 +27,8 @@ type sink interface {
 	addEntries(group afloat.GroupID, encoded []byte) error
 }
 
-// reading is one pass over an archive that brings a sink up to a cut. It checks that each group gets one complete
-// snapshot, followed by exactly the entries from there to the cut.
+// reading is one pass over an archive that brings a sink up to a cut (restore point). It checks that each group gets
+// one complete snapshot, followed by exactly the entries from there to the cut.
 type reading struct {
 	store  Store
 	opener archive.Opener
@@ -39,8 +39,8 @@ type reading struct {
 
 // progress is how far one group has been read.
 type progress struct {
-	// base, unless 0, is the number of the cut that holds the snapshot which the group needs. The group's entries are
-	// taken from the cuts after since.
+	// base, unless 0, is the number of the cut (restore point) that holds the snapshot which the group needs. The
+	// group's entries are taken from the cuts after since.
 	base, since uint64
 	// at is the position of the last entry that the sink has. It is zero until the sink has a snapshot.
 	at backend.Position

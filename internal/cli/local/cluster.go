@@ -332,7 +332,7 @@ func (c *Cluster) Down(ctx context.Context) error {
 	}
 	var errs []error
 	for _, h := range c.Hosts() {
-		// A folder whose store is gone or unreadable has no watermark to remove.
+		// A folder whose store is gone or unreadable has no sync watermark to remove.
 		err := afloat.ForgetMark(afloat.Config{Cluster: c.Spec().Name, ID: h.ID, Dir: h.Data})
 		if !errors.Is(err, afloat.ErrNotStore) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, afloat.ErrStoreDamaged) && !errors.Is(err, afloat.ErrStoreTooOld) {
 			errs = append(errs, err)

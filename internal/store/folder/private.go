@@ -158,7 +158,7 @@ func (p *privateFolder) Open(name string, create bool) (disk.File, error) {
 	return disk.FileOf(f), nil
 }
 
-// holdMark locks a watermark from its first opening until the folder is closed. A store and its copies share one
+// holdMark locks a sync watermark from its first opening until the folder is closed. A store and its copies share one
 // watermark, which must not show two of them to be current at once: each would vote and count without knowing what the
 // other has promised.
 func (p *privateFolder) holdMark(name string, f *os.File) (disk.File, error) {

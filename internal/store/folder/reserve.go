@@ -19,7 +19,7 @@ const ReservePieces, crumbsPerPiece = 64, 32
 type Allowance int64
 
 const (
-	// MirrorAllowance is nothing, since a mirror can wait for room and catch up afterwards.
+	// MirrorAllowance is nothing, since a mirror backend can wait for room and catch up afterwards.
 	MirrorAllowance Allowance = 0
 	// AppendAllowance is for new log entries. The replicas stop appending once it is used up.
 	AppendAllowance Allowance = 12
@@ -29,10 +29,12 @@ const (
 	// stopped. A start flushes Pebble's log into tables. So the rest of the reserve must hold a second copy of what
 	// this allowance let through, and of what the log held before, which is an eighth of the reserve at most.
 	LogAllowance Allowance = 26
-	// EvictionAllowance lets the batch in flight finish when the mirror is to be deleted for room. The deletion waits for
-	// a check of the authority, and that check could wait for locks which the backend holds during the batch.
+	// EvictionAllowance lets the batch in flight finish when the mirror is to be deleted for room. The deletion waits
+	// for a check of the authoritative backend, and that check could wait for locks which the backend holds during the
+	// batch.
 	EvictionAllowance Allowance = 48
-	// StartAllowance is for STORE, a start and the offline tools. Unless a mirror was evicted, they find over half of the reserve.
+	// StartAllowance is for STORE, a start and the offline tools. Unless a mirror backend was evicted, they find over
+	// half of the reserve.
 	StartAllowance Allowance = ReservePieces
 )
 
@@ -76,7 +78,8 @@ func (r *Reserve) Measure() {
 // Pieces returns the size of n pieces, in bytes.
 func (r *Reserve) Pieces(n Allowance) int64 { return r.wantedBytes.Load() / ReservePieces * int64(n) }
 
-// Left returns how many bytes of the reserve an allowance may still use. It is negative once writes with a larger allowance have used more.
+// Left returns how many bytes of the reserved disk space may still be used by a kind of write whose limit is c. It is
+// negative once writes with a higher limit have used more.
 func (r *Reserve) Left(c Allowance) int64 { return r.heldBytes.Load() - r.Pieces(ReservePieces-c) }
 
 // LeftForEntries returns how many bytes new log entries may still use. Bytes that were freed for other work do not count against AppendAllowance.
@@ -85,7 +88,8 @@ func (r *Reserve) LeftForEntries() int64 {
 	return min(r.Pieces(AppendAllowance)-r.loggedBytes.Load(), r.Left(LogAllowance-2))
 }
 
-// Release shrinks the file by the given bytes, or by a crumb if that is more, within the allowance. It reports whether it has freed anything.
+// Release frees disk space by shrinking the reserve file by the given bytes, or by a small minimum (a crumb) if that is
+// more, within the limit c. It reports whether it has freed anything.
 func (r *Reserve) Release(c Allowance, bytes int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -107,7 +111,8 @@ func (r *Reserve) Refill(wantedBytes, freeBytes int64) error {
 	defer r.mu.Unlock()
 	defer func() { r.loggedBytes.Store(min(r.loggedBytes.Load(), max(0, -r.Left(MirrorAllowance)))) }()
 	held, before := r.heldBytes.Load(), r.wantedBytes.Load()
-	// The target grows only as far as the disk can supply. Otherwise every allowance would count as used up.
+	// The reserve's target size grows only as far as the disk can supply. Otherwise every kind of write would seem to
+	// have used up its share of the reserve.
 	for wantedBytes > before && wantedBytes-held > freeBytes/2 {
 		wantedBytes = max(before, wantedBytes/2)
 	}

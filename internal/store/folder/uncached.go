@@ -73,7 +73,7 @@ type uncachedFile struct {
 	path    string
 	among   *SyncedFiles
 	saveLog func(disk.Write) error
-	// synced says that the mirror has synced the file since it was last evicted.
+	// synced says that the mirror backend has synced the file since it was last evicted.
 	synced atomic.Bool
 	// evicting keeps Close from overtaking an eviction.
 	evicting sync.Mutex

@@ -69,7 +69,8 @@ func AnchorPaths(dir string, r *record.Record) []string {
 	return []string{filepath.Join(dir, fileName(r.Host, r.ID, ".0.anchor")), filepath.Join(dir, fileName(r.Host, r.ID, ".1.anchor"))}
 }
 
-// encodeAnchor leaves out m.Mirrored. The anchor outlasts a power loss, after which the mirror may lack batches that it was given.
+// encodeAnchor leaves out m.Mirrored. The anchor outlasts a power loss, after which the mirror backend may lack batches
+// that it was given.
 func encodeAnchor(m record.Mark) []byte {
 	return record.AppendNumbers(nil, anchorMagic, m.Boot, m.Sequence, m.Generation)
 }
@@ -122,8 +123,8 @@ func readSynced(fsys disk.FS, path string) ([]byte, error) {
 }
 
 // Place sets dir as the anchor's folder in next, the record that a start is about to write, and creates the files
-// there. It empties an anchor in any other folder. That destroys evidence, so the standings must already have been
-// lowered durably.
+// there. It empties an anchor (the durable copy of the sync watermark) in any other folder. That destroys evidence, so
+// the standings must already have been lowered durably.
 func (a *Anchor) Place(next *record.Record, dir string) error {
 	present := a.owner.Record()
 	if next.AnchorDir != "" && next.AnchorDir != dir && next.ID == present.ID { // An old copy has taken a new id, and leaves the anchor to the newer disk.
@@ -181,7 +182,8 @@ func (a *Anchor) Rename() error {
 	return nil
 }
 
-// Keep opens the anchor that STORE names, if it names one, and advances it to m.
+// Keep opens the anchor (the durable copy of the sync watermark) that STORE names, if it names one, and advances it to
+// m.
 func (a *Anchor) Keep(m record.Mark) error {
 	r := a.owner.Record()
 	for _, path := range AnchorPaths(r.AnchorDir, r) {
@@ -194,7 +196,8 @@ func (a *Anchor) Keep(m record.Mark) error {
 	return a.Advance(m)
 }
 
-// Advance checks the anchor, and then durably raises its counters to those of to, in the older of the two files.
+// Advance checks the anchor (the durable copy of the sync watermark), and then durably raises its counters to those of
+// to, in the older of the two files.
 func (a *Anchor) Advance(to record.Mark) error {
 	if a.files == nil {
 		return nil
@@ -228,8 +231,8 @@ func (a *Anchor) Advance(to record.Mark) error {
 	return nil
 }
 
-// Check stops the store unless the anchor is as this process left it. It opens the files anew, since
-// only then does a network file system promise to show what other machines have written.
+// Check stops the store unless the anchor (the durable copy of the sync watermark) is as this process left it. It opens
+// the files anew, since only then does a network file system promise to show what other machines have written.
 func (a *Anchor) Check() error {
 	if a.files == nil {
 		return nil

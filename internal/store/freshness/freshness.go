@@ -30,7 +30,8 @@ import (
 
 // Owner is the store whose evidence is kept, as far as this package needs to know it.
 type Owner struct {
-	// Record returns what STORE holds now. The store's id in it, which names the mark and the anchor, changes if the disk is found old.
+	// Record returns what STORE holds now. The store's id in it, which names the mark and the anchor (the durable copy
+	// of the sync watermark), changes if the disk is found old.
 	Record func() *record.Record
 	// Dir is the store's folder. FolderID returns an identity of that folder which no copy of its files shares, or 0.
 	Dir      string
@@ -42,7 +43,8 @@ type Owner struct {
 	// Stop ends all writing, and returns the error that Err returns from then on.
 	Stop func(cause error) error
 	Err  func() error
-	// Disown is like Stop, for a machine that was restored together with its memory. It also invalidates the watermark.
+	// Disown is like Stop, for a machine that was restored together with its memory. It also invalidates the sync
+	// watermark.
 	Disown func(cause error)
 }
 

@@ -16,11 +16,12 @@ import (
 
 const (
 	markMagic = "AFLOATM1"
-	// voidMagic overwrites markMagic in a watermark that was restored together with the disk, and so proves nothing.
+	// voidMagic overwrites markMagic in a sync watermark that was restored together with the disk, and so proves
+	// nothing.
 	voidMagic = "AFLOATX1"
 )
 
-// MarkName names a store's watermark in the runtime folder. The name has the store's id and not its path. So a new
+// MarkName names a store's sync watermark in the runtime folder. The name has the store's id and not its path. So a new
 // store, created where a volume has failed to mount, does not overwrite the watermark of the store on that volume.
 func MarkName(host backend.HostID, store uint64) string {
 	return fileName(host, store, folder.MarkSuffix)
@@ -44,8 +45,9 @@ func DecodeMark(b []byte) (record.Mark, bool) {
 	return record.Mark{Boot: n[0], Sequence: n[1], Generation: n[2], Mirrored: n[3]}, true
 }
 
-// MarkFile keeps a store's watermark, a [record.Mark], in the runtime folder, with the small files that go with it. The
-// store advances the watermark after each sync and before the acknowledgement. Until Keep is called, that does nothing.
+// MarkFile keeps a store's sync watermark, a [record.Mark], in the runtime folder, with the small files that go with
+// it. The store advances the watermark after each sync and before the acknowledgement. Until Keep is called, that does
+// nothing.
 type MarkFile struct {
 	// Folder is the runtime folder, or nil if no mark is kept. The store sets it before any other call. After that only Renew replaces it.
 	Folder folder.Runtime
@@ -129,8 +131,8 @@ func (f *MarkFile) Advance(to record.Mark) error {
 	})
 }
 
-// VouchFor records in the watermark that both backends of a pair have been given every batch up to sequence. It changes
-// nothing if the watermark has passed that number. A pair of 0 withdraws the claim.
+// VouchFor records in the sync watermark that both backends of a pair have been given every batch up to sequence. It
+// changes nothing if the watermark has passed that number. A pair of 0 withdraws the claim.
 func (f *MarkFile) VouchFor(pair, sequence uint64) error {
 	return f.change(func(m *record.Mark) {
 		if m.Sequence <= sequence {
@@ -153,7 +155,8 @@ func (f *MarkFile) change(change func(*record.Mark)) error {
 	return nil
 }
 
-// Void invalidates the watermark, which tells the next start that the machine was restored together with its memory.
+// Void invalidates the sync watermark, which tells the next start that the machine was restored together with its
+// memory.
 func (f *MarkFile) Void() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -37,8 +37,8 @@ func (a *Anchor) NameLastStore(r *record.Record) error {
 	return nil
 }
 
-// forgetLastStore deletes the file at [LastStorePath] when the anchor is given up, since nothing would keep it true
-// from then on.
+// forgetLastStore deletes the file at [LastStorePath] when the anchor (the durable copy of the sync watermark) is given
+// up, since nothing would keep it true from then on.
 func (a *Anchor) forgetLastStore(r *record.Record) error {
 	if err := cmp.Or(ignoreAbsent(a.FS.Remove(LastStorePath(r.AnchorDir, r))), a.FS.SyncDir(r.AnchorDir)); err != nil {
 		return fmt.Errorf("give up the anchor: %w", err)

@@ -11,7 +11,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A virtual machine that is restored together with its memory has a watermark that matches its old disk. Two files
+// A virtual machine that is restored together with its memory has a sync watermark that matches its old disk. Two files
 // beside the watermark reveal such a restore, even if the process restarts before anyone has noticed.
 const (
 	// TalliesSuffix ends the name of the file with the transport's counters, which the peers check for having gone back.
@@ -142,7 +142,7 @@ func (f *MarkFile) MemoryWasRestored(vmGeneration func() uint64) (bool, error) {
 func (f *MarkFile) VMGeneration() uint64 { return f.vmGeneration }
 
 // KeepCompanions replaces the evidence of a restore with the hypervisor's generation at this start. So it must come
-// after the standings are durably lowered. It must also come before Keep, so that no new watermark is without its
+// after the standings are durably lowered. It must also come before Keep, so that no new sync watermark is without its
 // generation.
 func (f *MarkFile) KeepCompanions(memoryRestored bool) error {
 	if memoryRestored {

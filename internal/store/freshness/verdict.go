@@ -13,14 +13,16 @@ type Evidence struct {
 	// Record is STORE, and Sequence is the sync number of the backend that is judged, as they were when that had been opened.
 	Record   *record.Record
 	Sequence uint64
-	// Mark is the watermark or the anchor's value, whichever [Choose] has chosen, or nil if there is neither.
+	// Mark is the sync watermark or the anchor's value, whichever [Choose] has chosen, or nil if there is neither.
 	Mark *record.Mark
 
-	// MirrorSequence is the highest sync number that the mirror may have been given.
+	// MirrorSequence is the highest sync number that the mirror backend may have been given.
 	MirrorSequence uint64
-	// MirrorWasAuthority says that the mirror was the authority until an offline rollback, which found the present authority complete.
+	// MirrorWasAuthority says that the mirror backend was the authoritative backend until an offline rollback, which
+	// found the present authority complete.
 	MirrorWasAuthority bool
-	// TakenUpStale says that an offline rollback has made an incomplete mirror the authority, and that the host has not started since.
+	// TakenUpStale says that an offline rollback has made an incomplete mirror the authoritative backend, and that the
+	// host has not started since.
 	TakenUpStale bool
 
 	// Replaced says that the anchor's folder names another store of this host, which an operator has accepted after this one.
@@ -42,10 +44,10 @@ type Evidence struct {
 type State int
 
 const (
-	// Unknown means that no watermark shows the disk to be current, and nothing shows it to be old. That is normal
+	// Unknown means that no sync watermark shows the disk to be current, and nothing shows it to be old. That is normal
 	// after a reboot without an anchor.
 	Unknown State = iota
-	// Current means that the disk holds all that the watermark says was acknowledged.
+	// Current means that the disk holds all that the sync watermark says was acknowledged.
 	Current
 	// Behind means that the disk has lost something that was acknowledged.
 	Behind
@@ -63,7 +65,8 @@ type Verdict struct {
 	// rollback does not lower it.
 	KeptLimit backend.Standing
 
-	// MirrorIsNewer means that the mirror may have acknowledged writes that the authority lacks, and so must be kept.
+	// MirrorIsNewer means that the mirror backend may have acknowledged writes that the authoritative backend lacks,
+	// and so must be kept.
 	MirrorIsNewer bool
 	// TakenOnTrust means that some replica stays proven only because of TrustDisk.
 	TakenOnTrust bool
@@ -120,8 +123,9 @@ func (e Evidence) byMark() State {
 	return Behind
 }
 
-// mirrorIsNewer reports whether the mirror shows that the authority has lost acknowledged writes, as it has if its volume alone was restored.
-// A mirror is given each batch while the authority syncs it, so it is normally at most one batch ahead, and that batch was not acknowledged.
+// mirrorIsNewer reports whether the mirror shows that the authoritative backend has lost acknowledged writes, as it has
+// if its volume alone was restored. A mirror is given each batch while the authority syncs it, so it is normally at
+// most one batch ahead, and that batch was not acknowledged.
 func (e Evidence) mirrorIsNewer(byMark State) bool {
 	switch {
 	case byMark == Current:
@@ -135,14 +139,15 @@ func (e Evidence) mirrorIsNewer(byMark State) bool {
 	return e.MirrorSequence > e.Sequence+1
 }
 
-// Choose returns the watermark by which to judge a disk whose STORE has the given generation, or nil. mark is the one
-// in the runtime folder, or nil. anchors has the value of each intact anchor file.
+// Choose returns the sync watermark by which to judge a disk whose STORE has the given generation, or nil. mark is the
+// one in the runtime folder, or nil. anchors has the value of each intact anchor file.
 func Choose(mark *record.Mark, anchors []record.Mark, generation uint64) *record.Mark {
 	if len(anchors) == 0 {
 		return mark
 	}
 	newest := slices.MaxFunc(anchors, record.Mark.Compare)
-	// An anchor has two files. If only one is whole, it may be the older, so it can show that a disk is old but never that it is current.
+	// An anchor (the durable copy of the sync watermark) has two files. If only one is whole, it may be the older, so
+	// it can show that a disk is old but never that it is current.
 	if len(anchors) == 1 && newest.Generation <= generation {
 		return mark
 	}

@@ -12,9 +12,9 @@ import (
 // all its replicas have caught up in the authority, or until an operator discards it.
 type Kept struct {
 	Place
-	// Limit is the highest standing that the kept replicas may have if they are restored to the authority. Whatever
-	// lowers the standings of the authority's replicas lowers Limit too, since those may have voted or acknowledged
-	// entries meanwhile.
+	// Limit is the highest standing that the kept replicas may have if they are restored to the authoritative backend.
+	// Whatever lowers the standings of the authority's replicas lowers Limit too, since those may have voted or
+	// acknowledged entries meanwhile.
 	Limit backend.Standing
 	// Sequence is a sync number that the backend is known to have reached. If its files show less, they are an old copy.
 	Sequence uint64
@@ -22,14 +22,15 @@ type Kept struct {
 	Boot uint64
 }
 
-// KeepAuthority makes the mirror the authority, and moves the former authority, which had reached sequence, to Kept.
+// KeepAuthority makes the mirror backend the authoritative backend, and moves the former authority, which had reached
+// sequence, to Kept.
 func (r *Record) KeepAuthority(sequence uint64) {
 	r.Kept = append(r.Kept, Kept{r.Authority, backend.Proven, sequence, r.Boot})
 	r.Authority, r.Mirror, r.Checksum = r.Mirror, Place{}, ""
 	r.DropMirror()
 }
 
-// KeepAsStale moves the mirror, or a former one, to Kept. Its replicas can only ever come back as stale ones.
+// KeepAsStale moves the mirror backend, or a former one, to Kept. Its replicas can only ever come back as stale ones.
 func (r *Record) KeepAsStale(p Place, sequence uint64) {
 	if r.Mirror.Instance == p.Instance {
 		r.DropMirror()
@@ -58,7 +59,8 @@ func (r *Record) LastKept(name string) int {
 	return i
 }
 
-// JustTakenUp reports whether an offline rollback has made an incomplete mirror the authority, and the host has not started since.
+// JustTakenUp reports whether an offline rollback has made an incomplete mirror the authoritative backend, and the host
+// has not started since.
 func (r *Record) JustTakenUp() bool {
 	return len(r.Kept) > 0 && r.Kept[len(r.Kept)-1].Boot == r.Boot
 }

@@ -8,10 +8,11 @@ const MaxLeftMarks = 16
 // Mark is a watermark: it says how far the disk had got when the store last acknowledged anything. The store keeps it in
 // a memory-backed file, which outlives the process but is not restored with the disk, and so shows whether the disk is an older copy.
 type Mark struct {
-	// Boot names the start that wrote the mark. Sequence is the authority's sync number, and Generation is that of STORE.
-	// Both counters are needed, since either the backend or STORE could be restored without the other.
+	// Boot names the start that wrote the mark. Sequence is the authoritative backend's sync number, and Generation is
+	// that of STORE. Both counters are needed, since either the backend or STORE could be restored without the other.
 	Boot, Sequence, Generation uint64
-	// Mirrored, unless 0, is the [Record.Pair] of an authority and a mirror that have both been given every batch up to Sequence.
+	// Mirrored, unless 0, is the [Record.Pair] of an authority and a mirror backend that have both been given every
+	// batch up to Sequence.
 	Mirrored uint64
 }
 
@@ -39,7 +40,7 @@ func (r *Record) LastMarks(sequence uint64) (marks []Mark) {
 	return marks
 }
 
-// LeaveMark records in LeftMarks that a start has not found the last run's watermark, which may yet turn up.
+// LeaveMark records in LeftMarks that a start has not found the last run's sync watermark, which may yet turn up.
 func (r *Record) LeaveMark(sequence uint64) {
 	r.LeftMarks = append(r.LeftMarks, r.LastMarks(sequence)...)
 	r.LeftMarks = r.LeftMarks[max(len(r.LeftMarks)-MaxLeftMarks, 0):]

@@ -6,7 +6,8 @@ import (
 	"path/filepath"
 )
 
-// The names of an instance's witness and reserve. Outside the store's folder, the instance's number follows them.
+// The names of a backend instance's witness (the durable record that the mirror has every acknowledged write) and
+// reserve. Outside the store's folder, the instance's number follows them.
 const (
 	WitnessName = "WITNESS"
 	ReserveName = "RESERVE"
@@ -17,17 +18,17 @@ type Place struct {
 	Backend string
 	// Instance is a random number, drawn when the instance is planned.
 	Instance uint64
-	// Parent is the folder that holds the instance's folder. "" stands for the store's own folder.
+	// Parent is the folder that holds the backend instance's folder. "" stands for the store's own folder.
 	Parent string
-	// Created is false until the instance is known to be complete on disk. Until then,
-	// whatever its folder holds is left from a failed attempt, and may be deleted.
+	// Created is false until the backend instance is known to be complete on disk. Until then, whatever its folder
+	// holds is left from a failed attempt, and may be deleted.
 	Created bool
 }
 
-// Exists reports whether p names an instance. It does not look at the disk.
+// Exists reports whether p names a backend instance. It does not look at the disk.
 func (p Place) Exists() bool { return p.Backend != "" }
 
-// Dir returns the instance's folder. The name is unique, so a new instance never meets an old one's files.
+// Dir returns the backend instance's folder. The name is unique, so a new instance never meets an old one's files.
 func (p Place) Dir(storeDir string) string {
 	if p.Parent != "" {
 		storeDir = p.Parent
@@ -35,12 +36,13 @@ func (p Place) Dir(storeDir string) string {
 	return filepath.Join(storeDir, fmt.Sprintf("%s-%016x", p.Backend, p.Instance))
 }
 
-// OwnerPath names the file that says which copy of the store owns an instance outside the store's folder.
+// OwnerPath names the file that says which copy of the store owns a backend instance outside the store's folder.
 func (p Place) OwnerPath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("OWNER-%016x", p.Instance))
 }
 
-// ServedPath names the file that says in which start an instance outside the store's folder was last the authority.
+// ServedPath names the file that says in which start a backend instance outside the store's folder was last the
+// authoritative backend.
 func (p Place) ServedPath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("SERVED-%016x", p.Instance))
 }
@@ -50,8 +52,8 @@ func (p Place) ReachedPath(storeDir string) string {
 	return filepath.Join(cmp.Or(p.Parent, storeDir), fmt.Sprintf("REACHED-%016x", p.Instance))
 }
 
-// WitnessPath names the file, beside an authority, that says that the mirror is synced for every batch.
-// Outside the store's folder its name has the instance's number, since several stores may share that folder.
+// WitnessPath names the file, beside an authority, that says that the mirror backend is synced for every batch. Outside
+// the store's folder its name has the backend instance's number, since several stores may share that folder.
 func (p Place) WitnessPath(storeDir string) string {
 	if p.Parent == "" {
 		return filepath.Join(storeDir, WitnessName)
@@ -59,7 +61,7 @@ func (p Place) WitnessPath(storeDir string) string {
 	return filepath.Join(p.Parent, fmt.Sprintf("%s-%016x", WitnessName, p.Instance))
 }
 
-// ReservePath names the reserve file of an instance outside the store's folder.
+// ReservePath names the reserve file of a backend instance outside the store's folder.
 func (p Place) ReservePath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("%s-%016x", ReserveName, p.Instance))
 }

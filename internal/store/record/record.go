@@ -31,8 +31,8 @@ type Record struct {
 	Host    backend.HostID
 	// Release is the last release to have written the record.
 	Release string
-	// ID is random, and is part of the name of the store's watermark. Copies of the store share it, until one of them
-	// is found to be old.
+	// ID is random, and is part of the name of the store's sync watermark. Copies of the store share it, until one of
+	// them is found to be old.
 	ID uint64
 	// ClusterID is 0 until the store joins a cluster, and never changes after that.
 	ClusterID uint64
@@ -41,17 +41,18 @@ type Record struct {
 
 	// Generation counts the writes of the record.
 	Generation uint64
-	// Sequence is a sync number that the authority had reached before this record was written. Each synced batch takes the next number.
+	// Sequence is a sync number that the authoritative backend had reached before this record was written. Each synced
+	// batch takes the next number.
 	Sequence uint64
 	// Boot is the random number of the store's last start.
 	Boot uint64
-	// PriorBoot is the boot of the watermark that the last start found and matched, or 0. That watermark still counts,
-	// since a crash may have come before the start replaced it.
+	// PriorBoot is the boot of the sync watermark that the last start found and matched, or 0. That watermark still
+	// counts, since a crash may have come before the start replaced it.
 	PriorBoot uint64
-	// LeftMarks, oldest first, say where the store stood at each start that found no watermark. If such a watermark
-	// turns up later, they show whether the disk has run past it or has never reached it.
+	// LeftMarks, oldest first, say where the store stood at each start that found no sync watermark. If such a
+	// watermark turns up later, they show whether the disk has run past it or has never reached it.
 	LeftMarks []Mark
-	// AnchorDir, unless "", is the folder of the store's anchor, a synced copy of the watermark on another volume.
+	// AnchorDir, unless "", is the folder of the store's anchor, a synced copy of the sync watermark on another volume.
 	AnchorDir string
 
 	// Authority is the backend that serves reads and writes. Mirror, if it exists, is being kept equal to it.
@@ -61,17 +62,18 @@ type Record struct {
 	// Kept lists the former authorities that may hold the last copy of a write, oldest first.
 	Kept []Kept
 
-	// Pending means that the mirror is to become the authority.
+	// Pending means that the mirror backend is to become the authoritative backend.
 	Pending bool
-	// Paused means that an operator has paused the work on the mirror.
+	// Paused means that an operator has paused the work on the mirror backend.
 	Paused bool
-	// WayBack means that the mirror has been the authority, and is kept for a rollback. It stays set while such a mirror is evicted.
+	// WayBack means that the mirror has been the authoritative backend, and is kept for a rollback. It stays set while
+	// such a mirror is evicted.
 	WayBack bool
-	// InStep means that the mirror has synced every batch that was acknowledged.
+	// InStep means that the mirror backend has synced every batch that was acknowledged.
 	InStep bool
-	// Importing means that the authority is being filled from a backup, and is not yet complete.
+	// Importing means that the authoritative backend is being filled from a backup, and is not yet complete.
 	Importing bool
-	// Mismatch, unless "", says where the mirror was found to differ from the authority.
+	// Mismatch, unless "", says where the mirror backend was found to differ from the authoritative backend.
 	Mismatch string
 	// Evicted is the backend of a mirror that was deleted to make room, until there is another mirror.
 	Evicted string
@@ -99,7 +101,7 @@ func (r *Record) Clone() *Record {
 	return &next
 }
 
-// Places returns every instance that the record names.
+// Places returns every backend instance that the record names.
 func (r *Record) Places() []Place {
 	all := append([]Place{r.Authority, r.Mirror}, r.Dropping...)
 	for _, k := range r.Kept {
@@ -108,7 +110,8 @@ func (r *Record) Places() []Place {
 	return slices.DeleteFunc(all, func(p Place) bool { return !p.Exists() })
 }
 
-// Pair returns a number that identifies the authority and the mirror together. It stays the same when they swap roles.
+// Pair returns a number that identifies the authoritative backend and the mirror backend together. It stays the same
+// when they swap roles.
 func (r *Record) Pair() uint64 { return r.Authority.Instance + r.Mirror.Instance }
 
 // Target returns the backend to which a switch is pending, or "".
@@ -119,7 +122,7 @@ func (r *Record) Target() string {
 	return ""
 }
 
-// DropMirror gives the mirror up, and lists it in Dropping so that its files are deleted.
+// DropMirror gives the mirror backend up, and lists it in Dropping so that its files are deleted.
 func (r *Record) DropMirror() {
 	if r.Mirror.Exists() {
 		r.Dropping = append(r.Dropping, r.Mirror)
@@ -129,17 +132,20 @@ func (r *Record) DropMirror() {
 	r.Evicted, r.Abandoned = "", false
 }
 
-// SwapRoles makes the mirror the authority, and keeps the former authority as the mirror, for a rollback.
+// SwapRoles makes the mirror backend the authoritative backend, and keeps the former authority as the mirror, for a
+// rollback.
 func (r *Record) SwapRoles(checksum string) {
 	r.Authority, r.Mirror = r.Mirror, r.Authority
 	r.Pending, r.WayBack, r.InStep = false, true, false
 	r.Checksum = checksum
 }
 
-// LiesApart reports whether the authority and the mirror are in different parent folders, and so may be on different disks.
+// LiesApart reports whether the authoritative backend and the mirror backend are in different parent folders, and so
+// may be on different disks.
 func (r *Record) LiesApart() bool { return r.Mirror.Parent != r.Authority.Parent }
 
-// MirrorsOutside returns the mirror and the former mirrors in Dropping, but only those that are outside the store's folder.
+// MirrorsOutside returns the mirror backend and the former mirrors in Dropping, but only those that are outside the
+// store's folder.
 func (r *Record) MirrorsOutside() []Place {
 	return slices.DeleteFunc(append([]Place{r.Mirror}, r.Dropping...), func(p Place) bool { return p.Parent == "" })
 }

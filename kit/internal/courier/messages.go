@@ -23,8 +23,8 @@ const (
 // source is the courier's state for a sending group: one that this host leads, and whose outbox is not empty.
 type source struct {
 	group afloat.GroupID
-	// seq is the number of the group's last message, and cut is the last cut that it has passed, as of its latest
-	// report.
+	// seq is the number of the group's last message, and cut is the last consistent cut that it has passed, as of its
+	// latest report.
 	seq, cut uint64
 	// owned are the slots that the group serves, and tenure counts their changes. Both are constant, because a new
 	// tenure gets a new source.

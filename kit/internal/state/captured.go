@@ -14,7 +14,7 @@ import (
 // that are moving to or from another group. Only the states of all groups together say which group holds such a slot,
 // so the caller filters the rows by slot.
 
-// part is what a query at a cut asks for.
+// part is what a query at a consistent cut asks for.
 type part byte
 
 const (
@@ -55,10 +55,11 @@ func (m *Machine) readAtCut(r *field.Reader) (answer []byte, _ error) {
 	return answer, err
 }
 
-// MovesAt returns the query for a group's encoded [move.State] at a cut.
+// MovesAt returns the query for a group's encoded [move.State] at a consistent cut.
 func MovesAt(m route.Map, cut uint64) []byte { return movesPart.at(m, cut) }
 
-// ValuesAt returns the query for a page of a table's values at a cut, whichever keys they belong to. The first page's cursor is empty. [PageIn] reads the outcome.
+// ValuesAt returns the query for a page of a table's values at a consistent cut, whichever keys they belong to. The
+// first page's cursor is empty. [PageIn] reads the outcome.
 func ValuesAt(m route.Map, cut uint64, table string, cursor []byte) []byte {
 	return append(field.AppendBytes(valuesPart.at(m, cut), table), cursor...)
 }
@@ -68,7 +69,7 @@ func OutboxAt(m route.Map, cut uint64, message string, cursor []byte) []byte {
 	return append(field.AppendBytes(outboxPart.at(m, cut), message), cursor...)
 }
 
-// Item is a value or a message at a cut.
+// Item is a value or a message at a consistent cut.
 type Item struct {
 	// For a value, Slot and Key are its own. For a message, Slot is the sender's and Key is the receiver's.
 	Slot route.Slot
@@ -132,8 +133,8 @@ func outboxPage(from reader, message string, cursor []byte) ([]byte, error) {
 	})
 }
 
-// HaveRun returns the query that asks the receiver of some messages which of them it had run at a cut. The outcome has
-// one byte for each message, which is 1 if it had run.
+// HaveRun returns the query that asks the receiver of some messages which of them it had run at a consistent cut. The
+// outcome has one byte for each message, which is 1 if it had run.
 func HaveRun(m route.Map, cut uint64, messages []Item) []byte {
 	b := marksPart.at(m, cut)
 	for _, message := range messages {
@@ -157,7 +158,7 @@ func whichHaveRun(from reader, r *field.Reader) ([]byte, error) {
 // before the first event.
 type Place struct{ Number, Origin uint64 }
 
-// LastEventAt returns the query for the last event of a feed at a cut. [PlaceIn] reads its outcome.
+// LastEventAt returns the query for the last event of a feed at a consistent cut. [PlaceIn] reads its outcome.
 func LastEventAt(m route.Map, cut uint64, feed string) []byte {
 	return append(feedPart.at(m, cut), feed...)
 }

@@ -43,7 +43,8 @@ func (s *series) damaged() error {
 	return nil
 }
 
-// chainOf returns the key prefix of a group's chain. All chains are stored under group id 0, which no group has.
+// chainOf returns the key prefix of a group's chain, the records by which a lost commit is detected. All chains are
+// stored under group id 0, which no group has.
 func chainOf(group afloat.GroupID) pebbledb.Chain {
 	return binary.BigEndian.AppendUint64(make([]byte, numberBytes), uint64(group))
 }
@@ -56,7 +57,8 @@ func (db *DB) seriesOf(group afloat.GroupID) *series {
 	return found.(*series) //nolint:forcetypeassert // nothing else is put there
 }
 
-// loadSeries reads every group's chain and list of shelves. It fails if a chain has a gap, or a run's file is missing.
+// loadSeries reads, for every group, the records that detect a lost commit (its chain) and the list of its sorted
+// files. It fails if a commit or a file is missing.
 func (db *DB) loadSeries() (err error) {
 	db.series.Clear()
 	it, err := db.engine.NewIter(nil)

@@ -39,7 +39,7 @@ const captureLife, maxCaptures = 24 * time.Hour, 16
 // pageBytes is the size beyond which a page takes no more rows.
 const pageBytes = 256 << 10
 
-// ErrNoCapture fails a read at a cut, so that the client asks the group's other replicas.
+// ErrNoCapture fails a read at a consistent cut, so that the client asks the group's other replicas.
 var ErrNoCapture = errors.New("this replica no longer has the state at that cut: it has restarted, or the cut was released")
 
 // capture is a machine's state at all cuts whose numbers are above after, and at most rows.head.cut. Queries read it
@@ -102,9 +102,9 @@ func (cs *captures) release(cut uint64) {
 	})
 }
 
-// read calls f with the state at a cut. f must be quick, since releasing the cut waits for it. f must read only the
-// view's layers, and not the machine's cache: the view was taken in the middle of a batch, so the cache may have later
-// rows.
+// read calls f with the state at a consistent cut. f must be quick, since releasing the cut waits for it. f must read
+// only the view's layers, and not the machine's cache: the view was taken in the middle of a batch, so the cache may
+// have later rows.
 func (cs *captures) read(cut uint64, f func(*view) error) error {
 	cs.mu.Lock()
 	i := slices.IndexFunc(cs.list, func(c *capture) bool { return c.serves(cut) && !c.released[cut] })
@@ -119,7 +119,7 @@ func (cs *captures) read(cut uint64, f func(*view) error) error {
 	return f(c.rows)
 }
 
-// pass captures the state, unless the group has already passed this cut or a later one.
+// pass captures the state, unless the group has already passed this consistent cut or a later one.
 func (m *Machine) pass(cut uint64) {
 	if last := m.head.cut; cut > last {
 		m.head.cut = cut
@@ -127,8 +127,8 @@ func (m *Machine) pass(cut uint64) {
 	}
 }
 
-// NewCut returns the entry that begins a cut. It goes to group 1, which assigns the cut's number and is the first to
-// pass it. The request must have Timed set. [Passed] reads the outcome.
+// NewCut returns the entry that begins a consistent cut. It goes to group 1, which assigns the cut's number and is the
+// first to pass it. The request must have Timed set. [Passed] reads the outcome.
 func NewCut(m route.Map) []byte { return opNewCut.begin(m) }
 
 func (m *Machine) newCut() []byte {
@@ -137,7 +137,7 @@ func (m *Machine) newCut() []byte {
 	return field.AppendUint(done.result(), m.head.cut)
 }
 
-// Cut returns the entry that has a group pass a cut. Its outcome is read by [Passed].
+// Cut returns the entry that has a group pass a consistent cut. Its outcome is read by [Passed].
 func Cut(m route.Map, cut uint64) []byte { return field.AppendUint(opCut.begin(m), cut) }
 
 func (m *Machine) cut(r *field.Reader) []byte {
@@ -146,7 +146,7 @@ func (m *Machine) cut(r *field.Reader) []byte {
 	return field.AppendUint(done.result(), cut)
 }
 
-// Passed is [Outcome] for a [NewCut] or a [Cut]. It returns the cut's number.
+// Passed is [Outcome] for a [NewCut] or a [Cut]. It returns the consistent cut's number.
 func Passed(result []byte, err error) (cut uint64, _ error) {
 	if result, err = Outcome(result, err); err != nil {
 		return 0, err
@@ -156,7 +156,7 @@ func Passed(result []byte, err error) (cut uint64, _ error) {
 	return cut, r.End()
 }
 
-// Release returns the entry that has every replica drop its capture of a cut.
+// Release returns the entry that has every replica drop its capture of a consistent cut.
 func Release(m route.Map, cut uint64) []byte { return field.AppendUint(opRelease.begin(m), cut) }
 
 // SnapshotAtCut implements [afloat.Kind.SnapshotAtCut]. Like Snapshot, it checks the rows against the checksum in the

@@ -22,7 +22,8 @@ import (
 // events. So an event also has an origin: a hash of the entry that published it, with that entry's term, index and
 // time. The origin is the same wherever and whenever the entry is applied.
 
-// These decide what an entry does, so they are part of the format.
+// These limits decide which events an applied entry drops, so every build must use the same values, or replicas would
+// diverge.
 const (
 	defaultRetention = 64 << 20
 	// maxDropped is how many old events one new event may push out.

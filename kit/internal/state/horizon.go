@@ -123,8 +123,8 @@ func (a *ageing) pack(b []byte) []byte {
 	return field.AppendUint(field.AppendUint(field.AppendUint(b, a.horizon), a.keptUntil), a.keep)
 }
 
-// unpackAgeing merges in the ageing of a group from which slots have moved here. It lowers the horizon to the giver's,
-// so that the giver's keys are kept long enough.
+// unpackAgeing merges in the ageing of a group from which slots have moved here. It lowers the horizon to the giving
+// group's, so that the giving group's keys are kept long enough.
 func (m *Machine) unpackAgeing(r *field.Reader) {
 	giver, h, w := ageing{horizon: r.Uint(), keptUntil: r.Uint(), keep: r.Uint()}, &m.head, &m.stopwatch
 	if !giver.holdsKeys() {

@@ -113,8 +113,9 @@ func (m *Machine) prolong(key []byte, call *Call, row []byte) {
 	m.head.keptUntil = max(m.head.keptUntil, until)
 }
 
-// mayForget reports whether idempotency keys may be dropped now. During a move they may not: the taker gets the giver's
-// rows before the giver's horizon, and is not told of generations that the giver drops.
+// mayForget reports whether idempotency keys may be dropped now. During a move they may not: the receiving group gets
+// the giving group's rows before the giving group's horizon, and is not told of generations that the giving group
+// drops.
 func (m *Machine) mayForget() bool {
 	s := m.moves.State()
 	return s.In.From == 0 && s.Out.Phase == move.Idle

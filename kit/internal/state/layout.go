@@ -16,9 +16,9 @@ import (
 // it.
 type space byte
 
-// These are the spaces. The keys of values and timers begin with a slot, and every idempotency key, message and mark
-// names its slots. timerQueue only indexes other rows. So all that belongs to a range of slots can be picked out and
-// moved.
+// These are the key spaces of a group's state. The keys of values and timers begin with a slot, and every idempotency
+// key, message and mark names its slots. timerQueue only indexes other rows. So all that belongs to a range of slots
+// can be picked out and moved.
 const (
 	headSpace     space = 0
 	extentSpace   space = 'F'

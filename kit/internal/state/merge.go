@@ -11,13 +11,14 @@ import (
 // a few runs. Merges change no row, so replicas need not agree on them.
 
 const (
-	// These are the factors for values and for idempotency keys. Values are looked up and overwritten often, so they
-	// get fewer runs.
+	// These are the factors by which the newest sorted runs must outgrow an older one before they are merged, for
+	// values and for idempotency keys. Values are looked up and overwritten often, so they get fewer runs.
 	valueGrowth, idGrowth = 3, 7
 	// A host runs up to smallMerges small merges at a time, and up to largeMerges large ones as well. A large merge has
 	// at least sorted.BulkBytes, and is paced by the I/O budget.
 	smallMerges, largeMerges = 4, 2
-	// A write-back to a shelf that has tooManyRuns runs first waits for the small merges that are queued.
+	// A write-back to a shelf (a small LSM tree) that has tooManyRuns runs first waits for the small merges that are
+	// queued.
 	tooManyRuns = 32
 )
 
@@ -89,8 +90,8 @@ func (s stored) beginMerges() {
 	}
 }
 
-// merge merges some runs of a shelf into one, and commits that in their place, unless the shelf has been dropped
-// meanwhile. It returns no error, because a failure has already stopped the database or the group.
+// merge merges some runs of a shelf into one, and commits that in their place, unless the shelf (a small LSM tree) has
+// been dropped meanwhile. It returns no error, because a failure has already stopped the database or the group.
 func (s stored) merge(inputs shelf, placing sorted.Placing) {
 	var sources []sorted.Rows
 	for _, r := range inputs.runs {

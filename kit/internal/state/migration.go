@@ -19,8 +19,8 @@ import (
 // were frozen, and that replaces whatever the taker has recorded for those slots. So a group's progress in the slots
 // that it serves always matches the rows that it has.
 
-// One step visits at most stepKeys keys, and scans at most stepRows rows. These limits decide what an entry does, so
-// they are part of the format.
+// One step visits at most stepKeys keys, and scans at most stepRows rows. These limits affect the result of applying an
+// entry, so every build must use the same values.
 const stepKeys, stepRows = 256, 4096
 
 // progress is how far one migration has come.
@@ -151,7 +151,7 @@ func covers(ranges []route.Range, slot route.Slot) bool {
 	return route.Covered(ranges, route.Range{First: slot, Last: slot})
 }
 
-// packMigrations appends the migrations' part of a move's baggage, as one string: the moving slots, and every
+// packMigrations appends what a move of slots must carry about migrations, as one string: the moving slots, and every
 // migration's name and progress.
 func (m *Machine) packMigrations(b []byte, slots route.Range) ([]byte, error) {
 	all := appendRange(nil, slots)

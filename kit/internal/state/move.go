@@ -44,8 +44,8 @@ func (m *Machine) move(step []byte) ([]byte, error) {
 	return append(done.result(), result...), err
 }
 
-// tellMover passes the rows that an entry has changed to package move, which copies them to the taker if their slots
-// are moving.
+// tellMover passes the rows that an entry has changed to package move, which copies them to the receiving group if
+// their slots are moving.
 func (m *Machine) tellMover() error {
 	for _, key := range m.moved {
 		if slot, moves := slotOf(key); moves {
@@ -213,7 +213,7 @@ func (s store) packFeed(b []byte, feed string) ([]byte, error) {
 	return b, errors.Join(extentErr, waitsErr)
 }
 
-// unpackFeed records waits, so that a feed's consumers handle the giver's events before this group's later ones.
+// unpackFeed records waits, so that a feed's consumers handle the giving group's events before this group's later ones.
 func (s store) unpackFeed(giver afloat.GroupID, r *field.Reader) error {
 	feed, retention, last := string(r.Bytes()), r.Uint(), r.Uint()
 	e, err := extentOf(s, feed)

@@ -8,7 +8,8 @@ import (
 // Use classifies an entry or a query, so that a host can decide who may send it.
 type Use uint8
 
-// These are the uses. Whatever PurposeOf does not recognise counts as Operating, which only hosts and operators may do.
+// These are the uses of a request, which decide who may send it. Whatever PurposeOf does not recognise counts as
+// Operating, which only hosts and operators may do.
 const (
 	Operating Use = iota
 	Calling       // the application's commands and queries
@@ -23,7 +24,7 @@ type Purpose struct {
 	// Founded is the number of initial groups that the request assumes. It must be checked, because a new group adopts
 	// the number in its first entry.
 	Founded uint64
-	// Consumer is set for Following. Passes is the cut that the entry has its group pass, or 0.
+	// Consumer is set for Following. Passes is the consistent cut that the entry has its group pass, or 0.
 	Consumer string
 	Passes   uint64
 }
@@ -53,5 +54,5 @@ func PurposeOf(data []byte) (p Purpose) {
 	return p
 }
 
-// LastCut returns the query for the last cut that a group has passed. Its outcome is read by [Number].
+// LastCut returns the query for the last consistent cut that a group has passed. Its outcome is read by [Number].
 func LastCut(m route.Map) []byte { return opLastCut.begin(m) }

@@ -21,7 +21,8 @@ import (
 // run is durable before a batch names it, and is deleted only once a batch that drops it is durable. So a crash always
 // leaves a consistent state.
 
-// shelf describes one shelf. It is immutable once it is part of a [shelving].
+// shelf describes one shelf, a small LSM tree that holds a group's values or one generation of its idempotency keys. It
+// is immutable once it is part of a [shelving].
 type shelf struct {
 	// name is the common prefix of its rows' keys.
 	name string
@@ -42,7 +43,7 @@ type shelving struct {
 
 func isShelved(s space) bool { return s == valueSpace || s == idSpace }
 
-// shelfName returns the name of the shelf for a row's key, which must be in a shelved space.
+// shelfName returns the name of the shelf (a small LSM tree) for a row's key, which must be in a shelved space.
 func shelfName(key []byte) []byte {
 	if space(key[0]) == idSpace {
 		return key[:min(idOffset, len(key))]
@@ -60,7 +61,8 @@ func shelfIn(shelves []shelf, name []byte) shelf {
 	return shelf{name: string(name)}
 }
 
-// withShelf returns a sorted copy of shelves, in which s is added or replaces the shelf of the same name.
+// withShelf returns a sorted copy of shelves, in which s is added or replaces the shelf (a small LSM tree) of the same
+// name.
 func withShelf(shelves []shelf, s shelf) []shelf {
 	shelves = append(slices.DeleteFunc(slices.Clone(shelves), func(other shelf) bool { return other.name == s.name }), s)
 	slices.SortFunc(shelves, func(a, b shelf) int { return strings.Compare(a.name, b.name) })

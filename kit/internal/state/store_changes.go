@@ -88,8 +88,9 @@ func (s stored) dropLoose(b *pebble.Batch, on shelf) {
 	}
 }
 
-// shelve stores changes on a shelf: as loose rows in the batch if they fit, or else in a new run together with the
-// existing loose rows. It returns the shelf as the batch will leave it, except that its runs include only the new one.
+// shelve stores changes on a shelf (a small LSM tree): as loose rows in the batch if they fit, or else in a new run
+// together with the existing loose rows. It returns the shelf as the batch will leave it, except that its runs include
+// only the new one.
 func (s stored) shelve(b *pebble.Batch, on shelf, changes []record) (shelf, error) {
 	more := shelf{name: on.name, looseRows: on.looseRows + uint64(len(changes)), looseBytes: on.looseBytes}
 	for i := 0; i < len(changes) && more.looseRows < s.db.maxLoose; i++ {

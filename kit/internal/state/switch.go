@@ -9,8 +9,8 @@ import (
 )
 
 // A switch turns a feature on for some share of the slots. Its setting is one of the group's rows, which only a newer
-// setting replaces, so a repeated or late entry is harmless. Every move carries the giver's settings. So a slot never
-// returns to an older setting, and a new group gets the settings with its first slots.
+// setting replaces, so a repeated or late entry is harmless. Every move carries the giving group's settings. So a slot
+// never returns to an older setting, and a new group gets the settings with its first slots.
 
 func switchKey(name string) []byte { return append(switchSpace.key(), name...) }
 
