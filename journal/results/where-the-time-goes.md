@@ -3,6 +3,70 @@
 The main job on rented virtual machines of one core each. Their traffic goes through tunnels that use that core, their processors differ by up to a factor of two, and the hypervisor withholds from none to 70% of one.
 **So compare a figure only with others of its own run.** [`where.py`](../../test/scripts/fleet/where.py) makes the tables from samples that each machine takes every 2 s.
 
+## The release's code, on thirty hosts
+
+**Thirty hosts with 200 groups, 148 GB and 7,500 writes a second rolled from the real v1 of 4e5f285d to e578f9a, with two more hosts dead. A rack of four lost power, a zone went back and forward, the commit ran to its end, and all lost power, after which one more host stayed dead.
+Of 17.6 million answers none was wrong, all 450,647 keys were read back, and no request failed outside the blackout. So the run passed. It missed every aim for latency.**
+
+[The question](../testing/questions-for-many-machines.md#third-does-the-code-that-is-released-pass-the-whole-scenario-and-what-is-its-p99-beside-the-floors) was asked once, for 24 core-hours. It is a twentieth of the full size, with the same data and load for each host, since the budget allowed no second run of 600.
+[The record](../../docs/results/fleet-30.json) and [the plot](../../docs/results/fleet-30.svg) are as `report.py` made them. No step was repeated, and no host restarted unplanned. The driver had its defaults, but for `--limit 200`.
+
+The median machine read 3,103 MB/s, wrote 2,184, hashed 1,585 and sent 106. V is a host's 2.75 GB of values. The limit gives the whole core to the phase, where the floor leaves 46% of it idle.
+The last five columns are percent of the hosts' cores until 90% had finished, as [below](#full-size). Here a rollout's seconds run from its first host's first step.
+
+| phase | s | limit | how it is counted | half | 90% | last | Afloat | sending | disk | stolen | idle |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| start | 0.7 | 0.01 | read the program, sync once | 0.3 | 0.4 | 0.7 | | | | | |
+| found | 1 | 0.01 | five round trips with a sync | 1 | 1 | 1 | 8 | 6 | 1 | 6 | 78 |
+| fill | 240 | 52 | 2 V through each host's network | 236 | 237 | 237 | 36 | 27 | 6 | 9 | 16 |
+| forward | 499 | 20 | five zones in turn: copy V, then read and hash both copies | 307 | 481 | 499 | 33 | 29 | 4 | 8 | 20 |
+| a zone back | 277 | 1.7 | read and hash V | 223 | 277 | 277 | 32 | 30 | 4 | 10 | 16 |
+| that zone forward | 187 | 1.7 | likewise | 139 | 187 | 187 | 34 | 29 | 4 | 13 | 12 |
+| commit | 214 | 1.7 | hash V | 158 | 197 | 214 | 34 | 30 | 4 | 13 | 13 |
+| blackout, until a host has loaded | 83 | 1.7 | read and hash V | 43 | 68 | 83 | 45 | 26 | 3 | 13 | 9 |
+| read-back, by one generator | 33 | 5.2 | V / 5 through each host's network | | | 33 | 20 | 33 | 0 | 11 | 37 |
+
+[The manual](../../docs/results/README.md#larger-runs) has the typical write and the slowest 1% in each phase.
+
+| | aim | measured | |
+|---|---|---|---|
+| wrong or lost | none | none | met |
+| failed writes, with one replica of a group down | none | none; 17,050 requests failed in the blackout | met |
+| longest pause | 2 s | 0.95 s | met |
+| longest pause with a fault | 0.5 s | 0.31 s for the rack's power cut; 0.95 s beside a starved host | **missed** |
+| p99 at rest | 1.5 times the floor's 18.9 ms | 2.9 times on v1, 2.2 mirrored, 3.1 after the commit | **missed** |
+| a rollout's worst 10 s | twice the floor's p99 | 8.2 times; 7.6 the first time forward | **missed** |
+| forward | 10 min | 8 min 39 s | met |
+| all serve after the blackout | 30 s | 31 s after the last host's start; those with all voters had leaders after 8 s | **missed** |
+
+Our p99 is lower than in [the earlier run of thirty](#thirty-hosts), but the floor's has halved, so the ratios are worse. Going forward, p99 was no higher than at rest.
+
+### Why the last ones were last
+
+- **Forward: the canary's snapshots, then slower machines.** All waited 126 s for host 1, of which 93 were snapshots. The median host then took 20 s to load its state and 12 to compare. Two waves ended with a host that had lost 27 and 35% of its time.
+  A silent dead host also costs every look at the whole fleet 5 s, which came to 19 s before the first wave and 5 s between waves.
+- **Back: more work.** The median host spent 69 s on its paced reading, at 40 MB/s with the core 10% idle, and 33 s loading. The last had lost 38% of its time.
+- **Forward again: more work.** A first wave takes its snapshots in its own turn, for 63 s. The last host had lost 25% of its time, and loaded for 73 s.
+- **Commit: waiting for the disk's budget.** Comparing took about 50 s, the rehearsal 30, and the reading before the mirrors were deleted 130. The rehearsal said throughout what it waited for.
+- **Blackout: loading state,** with the cores 9% idle. The last groups to serve were not those that needed a vouching, which the script gave as soon as the others had leaders.
+- **Pauses: two slower machines.** Of 84 pauses over 250 ms outside the blackout, 70 were in the cells of hosts 6 and 21, which lost a quarter to a third of their time for long stretches.
+
+### What stands in the way now
+
+1. **The core.** At rest Afloat takes 25 to 31% of it where the floor takes 6, and the tunnels and the hypervisor take 37 to 46%. A write waits for five such machines' schedulers.
+2. **Each host reads or writes V several times,** at 35 to 126 MB/s, in the tenth of its core that is left. [Reading less](../design/slow-hosts-in-rollouts.md#left-as-it-is) is the remedy, and was not built.
+3. **A starved host still pauses its cell,** for up to 0.95 s here.
+
+### What this run does not show
+
+- **Of [the mends](../design/slow-hosts-in-rollouts.md), it used only the rehearsal's messages.** No host loaded for over two minutes, the first host was not slow, no fork was left behind, and the dead hosts had spares. The others rest on their tests.
+  After the read-back, the plan of a repair without a spare found no host with room for the lost one's replicas, and refused.
+- **The machines were chosen.** Of 34, the four that lost most time in a trial (12 to 36%) held no replicas, and two of those were the dead hosts. They were destroyed, and replaced by spares, before the fill. The generator was the best of three, and still lost 19% of its time going forward.
+  Without its starved seconds, that phase's worst 10 s had a p99 of 90 ms, and the run's worst was the same.
+- **One dead host was retired before the commit,** since a fleet of this size returns from a blackout by itself only if at most two hosts are silent.
+- The supervisors and the generator ran 8a9361b, which is twenty minutes older. The program was replaced before the rollout, as an operator would install a release.
+- The load was not raised until the fleet fell behind.
+
 ## Full size
 
 **600 hosts with 4,000 groups, 3.0 TB stored and 150,000 writes a second rolled from the real v1 of 4e5f285d to 8ebf8610b, with six more hosts dead. Then a rack lost power, a zone went back and forward, and all lost power.
@@ -64,7 +128,7 @@ The pauses of over 2 s at unstarved generators were five events. In each, a host
 - **Fill: waiting.** The load is a closed loop, so the slowest cell paces all, and hosts were 39% idle. Nine times a generator gave up because one write had not got through in 5 min. Each time the host, of 4e5f285d, had said that it was overloaded.
 - **Found: waiting** for host 1.
 
-### What stands in the way
+### What stood in the way
 
 1. **The core is full.** At rest Afloat takes 29 to 32% of it where the floor takes 8, and the tunnels and the hypervisor take half. Disks are not the limit: cores wait 5% of their time for them.
 2. **Loading state,** at 121 MB/s from a disk that reads 2,000, with the core 7% idle. That is the longest step of a rollout, and nearly all of a blackout.

@@ -81,3 +81,5 @@ past dead hosts, begin at 15 hosts. A canary is changed only in waves of four ot
 | all | 38 | 48 | | 34, of 174 that are left |
 
 Every machine is first tried for 12 s with short bursts of work. The four most starved hosts and the most starved generator are left out, and two of those four become the dead hosts. The floor runs on the thirty that remain.
+
+[It passed, and missed the aims for latency](../results/where-the-time-goes.md#the-releases-code-on-thirty-hosts). It took 39 minutes and 24 core-hours, since one generator was enough.
