@@ -13,14 +13,15 @@ import (
 )
 
 const (
-	// patience is the timeout for writing one entry. frozenPatience is the timeout for the steps during which the slots
-	// are frozen. If those take longer, the attempt fails, and the giving group serves the slots again.
+	// patience is the timeout for writing one entry. frozenPatience is the timeout for the last steps of a move, during
+	// which no group serves the slots. If those steps take longer, the attempt fails, and the giving group serves the
+	// slots again.
 	patience, frozenPatience = 10 * time.Second, time.Second
 	// catchUpBytes is the size of a page of changed rows. It is larger than a page of scanned rows, so that the copy
 	// catches up with the writes.
 	catchUpBytes = 8 * PageBytes
-	// The slots are frozen once at most freezeBytes of changes are left to copy, or else after maxRounds pages that
-	// each took all the changes that were waiting.
+	// The giving group stops serving the slots, so that the copy can finish, once at most freezeBytes of changes are
+	// left to copy. It also does so after maxRounds pages that each took all the changes that were waiting.
 	freezeBytes, maxRounds = PageBytes / 4, 8
 )
 
@@ -29,8 +30,9 @@ var (
 	errRefused = errors.New("it has refused a step of the move")
 )
 
-// writer writes the entries of moves. Each entry carries the highest cut and application level that any earlier answer
-// has reported. So a taker is never at a lower level than the rows that it is given.
+// writer writes the log entries of slot moves. Each entry carries the highest cross-group snapshot number (cut) and
+// application level that any earlier answer has reported. So a receiving group is never at a lower level than the rows
+// that it is given.
 type writer struct {
 	groups Groups
 	cut    uint64
@@ -69,7 +71,7 @@ type attempt struct {
 	founded int
 	number  uint64
 	pages   uint64
-	// frozenAt is when this attempt asked for the freeze, if it has.
+	// frozenAt is when this attempt asked the giving group to stop serving the slots, or zero.
 	frozenAt time.Time
 }
 
@@ -158,8 +160,8 @@ func (a *attempt) copyAndSeal(ctx context.Context) error {
 	return err
 }
 
-// awaitClaim waits until this host's replica has applied the attempt's claim step, which another replica may have
-// answered. Until then it may lack some of the slots' rows.
+// awaitClaim waits until this host's replica has applied the entry that began the attempt, which another replica may
+// have answered. Until then this replica may lack some of the slots' rows.
 func (a *attempt) awaitClaim(ctx context.Context) error {
 	for ; ctx.Err() == nil; sleep(ctx, minPause) {
 		if s := a.replica.written.Load(); s == nil {
@@ -171,9 +173,9 @@ func (a *attempt) awaitClaim(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// copy sends the slots' rows, and then the changes that the tap has collected, until few are left. Pages take effect in
-// order, and a row that changes after the tap was opened is sent again after that change. So the receiving group ends
-// up with each row's latest value.
+// copy sends the slots' rows, and then the changes that t has collected meanwhile, until few are left. Pages take
+// effect in order, and a row that changes after t began to collect is sent again after that change. So the receiving
+// group ends up with each row's latest value.
 func (a *attempt) copy(ctx context.Context, t *tap) error {
 	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
 		rows, next, err := a.replica.store.Scan(a.out.Slots, cursor)

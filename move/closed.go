@@ -20,8 +20,8 @@ import (
 // no slots away until `afloat group reopen` is run.
 var ErrClosed = errors.New("a forced recovery has closed a part of it; see `afloat status`")
 
-// HoldMessages sets [State.HoldsMessages] in an encoded state that [Doubt] has returned. Use it for a machine whose
-// groups exchange messages.
+// HoldMessages stops a group's messages to and from other groups after a forced recovery. It sets [State.HoldsMessages]
+// in an encoded state that [Doubt] has returned. Use it for a machine whose groups exchange messages.
 func HoldMessages(encoded []byte) []byte {
 	s, _ := Decode(encoded) // Doubt has written it.
 	s.HoldsMessages = true
@@ -30,7 +30,8 @@ func HoldMessages(encoded []byte) []byte {
 
 func (s *State) awaitsOperator() bool { return len(s.Closed) > 0 || s.HoldsMessages }
 
-// closure describes, for an operator, what the group has closed. It returns "" if nothing is closed.
+// closure describes, for an operator, the slots and messages that the group has suspended after a forced recovery. It
+// returns "" if there are none.
 func (s *State) closure() string {
 	var parts, ranges []string
 	for _, r := range s.Closed {
@@ -45,8 +46,9 @@ func (s *State) closure() string {
 	return strings.Join(parts, ", and ")
 }
 
-// reopen takes the step of that name. The group serves the closed slots that the entry names, with whatever rows it
-// has, and releases its messages. It gives up those of the slots that are known to belong to another group.
+// reopen applies an operator's `afloat group reopen`. The group serves the suspended slots that the entry names, with
+// whatever rows it has, and resumes its messages. It gives up those of the slots that are known to belong to another
+// group.
 func (s *State) reopen(self afloat.GroupID, e *entry) verdict {
 	if e.Recovery != s.Recovery {
 		return refused
@@ -111,7 +113,8 @@ func (m *Mover) Reopen(ctx context.Context, group afloat.GroupID, closure string
 	return w.houseOrphans(ctx, o, layout)
 }
 
-// settledState waits until a group is not in doubt (see recovery.go), and returns its state.
+// settledState returns a group's state. After a forced recovery, it first waits until the group has learnt which slots
+// are its own (see recovery.go).
 func (m *Mover) settledState(ctx context.Context, group afloat.GroupID) (o Operator, s State, _ error) {
 	m.mu.Lock()
 	o.Groups = m.groups

@@ -18,12 +18,12 @@ import (
 // floor, which every group has stored beforehand, as with the ballots of Paxos. Each new floor is a large leap above
 // every number that any group knows, and so above every number that was lost.
 
-// leap is the distance from the highest known number to the next floor. It is more than the steps that a group can take
-// without any other group hearing of one.
+// leap is how far a recovered group's attempt numbers and epochs jump above the highest known number. It is more than
+// the steps that a group can take without any other group hearing of one, so no lost number is reused.
 const leap = 1 << 20
 
-// nextFloor returns a number above all attempts and epochs, including those of lost histories. The clock matters only
-// if every group has lost the last floor.
+// nextFloor returns a number above all attempt numbers and epochs of moves, including those that a forced recovery has
+// lost. The clock matters only if every group has lost the previous such number.
 func (l Layout) nextFloor(now time.Time) uint64 {
 	var highest uint64
 	for _, s := range l {
@@ -48,11 +48,12 @@ func (w *writer) raiseFloors(ctx context.Context, o Operator, layout Layout, flo
 	return all.Wait()
 }
 
-// movesFor returns the list of moves from which a recovered group learns which slots are its own.
+// movesFor returns the list of moves from which a group learns, after a forced recovery, which slots are its own.
 //
-// If every group has lost a floor, a move from a lost history may have a higher epoch than a later move. Even then, the
-// group must not take a slot that another group owns, so movesFor adds moves that give such slots to their owners. It
-// fails while another group has a sealed copy of one of the slots, and so may be about to serve it.
+// If every group has lost the last jump in epochs (the floor), a move from a lost history may have a higher epoch than
+// a later move. Even then, the group must not take a slot that another group owns, so movesFor adds moves that give
+// such slots to their owners. It fails while another group has a complete copy of one of the slots from a move, and so
+// may be about to serve it.
 func (l Layout) movesFor(self afloat.GroupID) (route.Moves, error) {
 	known := l.moves()
 	own, epoch := route.Map{Founded: l[self].Founded, Moves: known}.RangesOf(self), nextEpoch(known)

@@ -18,7 +18,8 @@ type Groups interface {
 	Step(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error)
 	// State reads a group's [Replica.Encoded] linearizably.
 	State(ctx context.Context, group afloat.GroupID) ([]byte, error)
-	// Map and Groups are those of [route.Client].
+	// Map returns the map of slots to groups, and Groups lists the service's groups, as the methods of [route.Client]
+	// do.
 	Map(ctx context.Context) (route.Map, error)
 	Groups(ctx context.Context) ([]afloat.GroupID, error)
 }
@@ -30,7 +31,7 @@ const (
 	maxFailures = 6
 )
 
-// Mover carries out the moves in which a group that its host leads is the giver, and makes those groups delete the rows
+// Mover carries out the moves of slots out of the groups that its host leads, and makes those groups delete the rows
 // that they no longer own. The only thing in it that safety depends on is the order of the steps in an attempt. It is
 // safe for concurrent use.
 type Mover struct {
@@ -46,8 +47,8 @@ type Mover struct {
 	pending map[afloat.GroupID]*Replica
 	leads   map[afloat.GroupID]bool
 	working map[afloat.GroupID]context.CancelFunc
-	// closed has the state of each replica that is in doubt after a forced recovery, or waits for an operator to reopen
-	// it.
+	// closed has the state of each replica that, after a forced recovery, does not yet know its slots, or waits for an
+	// operator to reopen them.
 	closed map[afloat.GroupID]*State
 }
 

@@ -65,8 +65,8 @@ type Row struct {
 type entry struct {
 	Step step
 	Cut  uint64 `cbor:",omitempty"`
-	// Peer is the move's other group. Attempt is the attempt's number, except after a forced recovery: in a raise step
-	// it is the new floor, and in a settle step the least epoch to use (floor.go).
+	// Peer is the move's other group. Attempt is the attempt's number, except after a forced recovery. In a raise step
+	// it is the number to which recovered groups jump, and in a settle step it is the least epoch to use (floor.go).
 	Peer    afloat.GroupID `cbor:",omitempty"`
 	Attempt uint64         `cbor:",omitempty"`
 	Slots   route.Range    `cbor:",omitzero"`
@@ -82,7 +82,7 @@ type entry struct {
 	Ending  Ending      `cbor:",omitzero"`
 
 	// These fields are for the steps after a forced recovery (recovery.go). In a settle step, Seal means that the
-	// group's sealed copy is the one whose move was committed.
+	// group's complete copy of incoming slots belongs to a move that was committed.
 	Takers   []afloat.GroupID `cbor:",omitempty"`
 	Recovery uint64           `cbor:",omitempty"`
 	Ranges   []route.Range    `cbor:",omitempty"`
@@ -100,7 +100,7 @@ const (
 // answer is the result of an entry.
 type answer struct {
 	Verdict verdict
-	// Cut is the latest cut that the group has passed, and Level is its application level.
+	// Cut is the number of the group's latest cross-group snapshot, and Level is its application level.
 	Cut     uint64
 	Level   uint16
 	State   State

@@ -38,9 +38,9 @@ const (
 type Fleet interface {
 	Map(context.Context) (route.Map, error)
 	Write(context.Context, afloat.GroupID, afloat.Request) ([]byte, error)
-	// Now is [afloat.Group.Now] for a group of this host.
+	// Now returns the current time of a group that has a replica on this host: see [afloat.Group.Now].
 	Now(context.Context, afloat.GroupID) (time.Time, error)
-	// Outbox is [state.DB.Outbox].
+	// Outbox visits, in order, the undelivered messages of this host's replica of a group: see [state.DB.Outbox].
 	Outbox(group afloat.GroupID, tenure, after, upTo uint64, visit func(state.Message) bool) error
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// laneBytes is the size at which a lane's queue is full. deliveryBytes is the size at which one delivery takes no
-	// more lanes.
+	// laneBytes is the size at which the queue of messages from one group to another (a lane) is full. deliveryBytes is
+	// the size at which a delivery, one log entry in the receiving group, takes messages from no further queue.
 	laneBytes, deliveryBytes = 32 << 10, 256 << 10
 	// Delivered messages are removed from their outbox in batches. forgetPause is how long a batch is collected, and
 	// maxForgotten is the most messages that one entry removes.
@@ -23,21 +23,21 @@ const (
 // source is the courier's state for a sending group: one that this host leads, and whose outbox is not empty.
 type source struct {
 	group afloat.GroupID
-	// seq is the number of the group's last message, and cut is the last consistent cut that it has passed, as of its
-	// latest report.
+	// seq is the number of the group's last message, and cut is the number of the last cross-group snapshot in which it
+	// has taken part. Both are as its replica last reported them.
 	seq, cut uint64
-	// owned are the slots that the group serves, and tenure counts their changes. Both are constant, because a new
-	// tenure gets a new source.
+	// owned are the slots that the group serves, and tenure counts the changes to that set. Both are constant, because
+	// the source is replaced whenever the set changes.
 	tenure uint64
 	owned  state.SlotSet
-	// dealt is the number up to which every message has been offered to its lane.
+	// dealt is the message number up to which every message has been offered to the queue for its receiving group.
 	dealt uint64
 	lanes map[afloat.GroupID]*lane
-	// hungry are the lanes that are now empty, but have skipped messages while they were full. They must be refilled
-	// from the outbox.
+	// hungry are the per-receiver queues that are now empty, but have skipped messages while they were full. They must
+	// be refilled from the outbox.
 	hungry []*lane
-	// delivered has the messages that may be removed from the outbox. receiversCut is the highest cut that any of their
-	// receivers had passed.
+	// delivered has the messages that may be removed from the outbox. receiversCut is the number of the latest
+	// cross-group snapshot in which any of their receivers had taken part.
 	delivered    []state.Ref
 	receiversCut uint64
 
@@ -52,15 +52,17 @@ type lane struct {
 	to     afloat.GroupID
 	queue  []state.Message
 	bytes  int
-	// last is the number of the last message that the lane has queued. behind means that the lane was too full for a
-	// later one, so it must read on from the outbox.
+	// last is the number of the last message that was queued here. behind means that the queue was too full for a later
+	// message, so it must be refilled from the outbox.
 	last   uint64
 	behind bool
-	// listed means that the lane is waiting at its destination, or is part of a delivery in progress.
+	// listed means that this queue's messages are waiting for a delivery to the receiving group, or are part of one in
+	// progress.
 	listed bool
 }
 
-// destination has the lanes that wait for a delivery to one group, in the order in which they will be served.
+// destination has the senders' message queues that wait for a delivery to one group, in the order in which they will be
+// served.
 type destination struct{ waiting []*lane }
 
 func (c *Courier) dropSource(group afloat.GroupID) {
@@ -93,8 +95,8 @@ func (c *Courier) takeMessages(group afloat.GroupID, w state.Work) {
 	s.dealt = w.Seq
 }
 
-// deal offers a message to the lane for its receiver. A lane that is full or behind skips it, and reads it from the
-// outbox later.
+// deal offers a message to the queue for its receiving group. A queue that is full, or has already skipped a message,
+// skips this one too, and reads it from the outbox later.
 func (c *Courier) deal(s *source, m state.Message) {
 	to := c.slots.GroupOf(m.To)
 	l := s.lanes[to]
@@ -121,8 +123,9 @@ func (c *Courier) enqueue(l *lane, m state.Message) {
 	l.listed, d.waiting = true, append(d.waiting, l)
 }
 
-// startReading starts the one goroutine that reads a source's outbox. It reads the messages that came with no report,
-// and those that full lanes have skipped. While it runs, nothing else deals this source's messages.
+// startReading starts the one goroutine that reads a sending group's outbox. It reads the messages that the replica did
+// not hand over in a report, and those that full queues have skipped. While it runs, nothing else queues this group's
+// messages.
 func (c *Courier) startReading(s *source) {
 	if s.reading {
 		return
@@ -145,7 +148,7 @@ func (c *Courier) startReading(s *source) {
 	})
 }
 
-// feed refills, from the outbox, the lane that has been in s.hungry for longest.
+// feed refills, from the outbox, the message queue that has waited longest for a refill.
 func (c *Courier) feed(s *source) {
 	l := s.hungry[0]
 	messages, reached := c.read(s, l.last, s.dealt, l.to)
@@ -180,8 +183,8 @@ func (c *Courier) read(s *source, after, upTo uint64, only afloat.GroupID) (mess
 	return messages, reached
 }
 
-// serve makes deliveries to one group, one at a time, until no lane is waiting. Each delivery combines the lanes of all
-// of this host's sources that have messages by then.
+// serve delivers messages to one group, one log entry at a time, until none is waiting. Each entry combines the queued
+// messages of all sending groups that this host leads.
 func (c *Courier) serve(to afloat.GroupID, d *destination) {
 	for len(d.waiting) > 0 {
 		var lanes []*lane
@@ -256,8 +259,8 @@ func (c *Courier) slotsOf(group afloat.GroupID) state.SlotSet {
 	return set
 }
 
-// learn updates the map of slots from a group's refusal of a delivery. If slots have moved, it rebuilds every source,
-// so that all messages are sorted into lanes again.
+// learn updates the map of slots from a group's refusal of a delivery. If slots have moved, it rebuilds the state of
+// every sending group, so that all messages are queued again for their new receivers.
 func (c *Courier) learn(refuser afloat.GroupID, refusal []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

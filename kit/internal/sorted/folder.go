@@ -12,23 +12,23 @@ import (
 
 const (
 	suffix = ".run"
-	// maxOpen is the most runs of a folder whose files are open at once.
+	// maxOpen is the most sorted files (runs) of a folder that are open at once.
 	maxOpen = 4096
 	// BulkBytes is the size from which a run counts as bulk I/O. The caller should write such a run within the host's
 	// I/O budget, and Delete removes it within that budget.
 	BulkBytes = 16 << 20
 )
 
-// Folder keeps runs in the folder of a Pebble database. They share that database's fuse, which stops all writes once
-// one has failed or the database is closed.
+// Folder keeps immutable sorted files (runs) in the folder of a Pebble database. They share that database's failure
+// state: all writes stop once one has failed or the database is closed.
 type Folder struct {
 	files         *pebbledb.Files
 	failed        func(error)
 	guides, opens queue
 }
 
-// NewFolder returns a folder that caches up to guideBytes of its runs' guides in memory. It calls failed when a run is
-// corrupt or cannot be read.
+// NewFolder returns a folder that caches in memory up to guideBytes of its sorted files' page indexes and Bloom
+// filters. It calls failed when a file is corrupt or cannot be read.
 func NewFolder(files *pebbledb.Files, guideBytes int, failed func(error)) *Folder {
 	return &Folder{files: files, failed: failed, guides: queue{limit: guideBytes}, opens: queue{limit: maxOpen}}
 }
@@ -40,7 +40,7 @@ func nameOf(number uint64) string { return fmt.Sprintf("%016x%s", number, suffix
 
 func (r *Run) path() string { return filepath.Join(r.folder.files.Dir, nameOf(r.Number)) }
 
-// Sync syncs the folder, which makes the names of new runs durable. A failure is recorded in the fuse, and stops the
+// Sync syncs the folder, which makes the names of new sorted files durable. A failure stops all further writes to the
 // database.
 func (f *Folder) Sync() { f.files.Fuse.Change(func() error { return f.files.FS.SyncDir(f.files.Dir) }) }
 
@@ -124,8 +124,8 @@ func (r *Run) close() {
 	}
 }
 
-// queue limits a resource that runs hold, such as open files or cached guides, by dropping the oldest item first. An
-// item that is still in use is soon fetched again, and the items of deleted runs age out.
+// queue limits a resource that the sorted files hold, such as file descriptors or cached indexes, by dropping the
+// oldest item first. An item that is still in use is soon fetched again, and the items of deleted files age out.
 type queue struct {
 	mu          sync.Mutex
 	limit, used int

@@ -20,8 +20,8 @@ type Rows interface {
 type cursor struct {
 	run  *Run
 	from []byte
-	// section and page are where the next read begins, and ahead is how many pages it takes. guide is that section's
-	// guide, or nil before the first read.
+	// section and page are where the next read begins, and ahead is how many pages it takes. guide is the index of that
+	// section's pages, or nil before the first read.
 	guide                *index
 	section, page, ahead int
 	// buffer holds the pages of the last read. unverified is the part of it whose checksums are yet to be checked, and

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// A page ends once it has pageBytes. A section ends once it has sectionPages pages, or once the separator keys in
-	// its guide (the fences) take fenceBytes.
+	// A page of rows ends once it has pageBytes. A section of the file ends once it has sectionPages pages, or once the
+	// separator keys in its page index take fenceBytes.
 	pageBytes, sectionPages, fenceBytes = 1 << 10, 128, 4 << 10
 	checksumBytes                       = 4
 )
@@ -63,8 +63,8 @@ type Run struct {
 	file vfs.File
 }
 
-// root is a run's top-level index, which stays in memory once it is read. guides has each section's guide while it is
-// cached.
+// root is a sorted file's top-level index, which stays in memory once it is read. guides has each section's page index
+// while that is cached.
 type root struct {
 	index
 	guides []atomic.Pointer[index]
@@ -73,9 +73,10 @@ type root struct {
 // extent is a block's position and size in the file, including its checksum.
 type extent struct{ offset, bytes uint64 }
 
-// index is a guide or a root. It is stored as a count, that many entries, their fences, and a filter. An entry is a
-// block's extent, and the offset at which its fence ends. A fence is a separator key: it is above every key of the
-// earlier blocks, and no greater than any key of its own block.
+// index is an index of a sorted file's blocks: of one section's pages, or at the top level of the sections. It is
+// stored as a count, that many entries, their separator keys (fences), and a Bloom filter. An entry is a block's
+// position and size, and the offset at which its separator key ends. That key is above every key of the earlier blocks,
+// and no greater than any key of its own block.
 type index struct {
 	entries, fences []byte
 	filter          Filter
@@ -154,7 +155,8 @@ func (r *Run) loadRoot() (*root, error) {
 	return r.root.Load(), nil
 }
 
-// guide returns a section's guide. If keep is set, the guide is cached until the folder needs the memory.
+// guide returns a section's page index and Bloom filter. If keep is set, they are cached until the folder needs the
+// memory.
 func (r *Run) guide(top *root, section int, keep bool) (*index, error) {
 	slot := &top.guides[section]
 	if known := slot.Load(); known != nil {

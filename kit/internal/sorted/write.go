@@ -53,7 +53,7 @@ type indexWriter struct{ entries, fences []byte }
 
 func (x *indexWriter) reset() { x.entries, x.fences = x.entries[:0], x.fences[:0] }
 
-// add adds the entry for a block. The block's fence must already have been appended to x.fences.
+// add adds the index entry for a block. The block's separator key must already have been appended to x.fences.
 func (x *indexWriter) add(block extent) {
 	x.entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(x.entries, block.offset), uint32(block.bytes))
 	x.entries = binary.LittleEndian.AppendUint32(x.entries, uint32(len(x.fences)))
@@ -123,7 +123,7 @@ func (w *writer) endSection() {
 	w.guide.reset()
 }
 
-// flush writes w.out to the file, which it creates if need be. A failure is recorded in the fuse.
+// flush writes w.out to the file, which it creates if need be. A failure stops all further writes to the database.
 func (w *writer) flush() {
 	files, path := w.run.folder.files, w.run.path()
 	files.Fuse.Change(func() (err error) {

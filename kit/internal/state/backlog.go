@@ -11,7 +11,8 @@ import "github.com/afloat-raft/afloat/route"
 // after the first message whose handler sends to a crowded slot. The later messages stay in their sender's outbox. Each
 // delivery still runs one message, so groups that wait for each other do not deadlock.
 //
-// These limits decide what an entry does, so they are part of the format.
+// The limits affect the result of applying an entry, so every build must use the same values, or replicas would
+// diverge.
 const (
 	outboxBytes, relayBytes, slotBytes = 16 << 20, 64 << 20, 16 << 10
 	// messageOverheadBytes is counted for each message beside its row.

@@ -25,7 +25,7 @@ const (
 	feedPart
 )
 
-// pageRows is how many rows one page looks at.
+// pageRows is the most rows that a query scans for one page of its results.
 const pageRows = 16 << 10
 
 func (p part) at(m route.Map, cut uint64) []byte {
@@ -64,7 +64,8 @@ func ValuesAt(m route.Map, cut uint64, table string, cursor []byte) []byte {
 	return append(field.AppendBytes(valuesPart.at(m, cut), table), cursor...)
 }
 
-// OutboxAt is [ValuesAt] for the messages of one kind in the outbox.
+// OutboxAt returns the query for a page of the outbox's messages of one kind, at a consistent cut. It is paged like
+// [ValuesAt].
 func OutboxAt(m route.Map, cut uint64, message string, cursor []byte) []byte {
 	return append(field.AppendBytes(outboxPart.at(m, cut), message), cursor...)
 }
@@ -154,8 +155,8 @@ func whichHaveRun(from reader, r *field.Reader) ([]byte, error) {
 	return answer, err
 }
 
-// Place is a position in one group's part of a feed: an event's number, and its origin (see feed.go). The zero Place is
-// before the first event.
+// Place is a position in one group's part of an event feed: an event's number, and a hash of the log entry that
+// published it (its origin). The zero Place is before the first event.
 type Place struct{ Number, Origin uint64 }
 
 // LastEventAt returns the query for the last event of a feed at a consistent cut. [PlaceIn] reads its outcome.
@@ -169,8 +170,8 @@ func lastEvent(from reader, feed string) ([]byte, error) {
 	return field.AppendUint(field.AppendUint(done.result(), e.last), origin), errors.Join(err, originErr)
 }
 
-// originOf returns the origin of the event with the given number. That is known only if the event is still kept, or was
-// the last to be dropped.
+// originOf returns the hash of the log entry that published the event with the given number. The hash is known only if
+// the event is still kept, or was the last to be dropped.
 func (e extent) originOf(from reader, feed string, number uint64) (origin uint64, known bool, _ error) {
 	if number == e.dropped {
 		return e.droppedOrigin, true, nil
@@ -182,7 +183,7 @@ func (e extent) originOf(from reader, feed string, number uint64) (origin uint64
 	return binary.BigEndian.Uint64(row), true, nil
 }
 
-// PlaceIn is [Outcome] for a [LastEventAt].
+// PlaceIn decodes the result of a [LastEventAt] query. If err is not nil, it returns err.
 func PlaceIn(result []byte, err error) (Place, error) {
 	if result, err = Outcome(result, err); err != nil {
 		return Place{}, err
@@ -204,8 +205,8 @@ func (m *Machine) seek(r *field.Reader) ([]byte, error) {
 	if err != nil || r.Err() != nil {
 		return malformed.result(), err
 	}
-	// The origin of an event before the last dropped one is unknown, so it cannot be checked. But a cursor there is
-	// reported as having fallen behind in any case.
+	// The origin hash of an event before the last dropped one is unknown, so it cannot be checked. Such a position is
+	// accepted, since a consumer there is told in any case that it has missed events.
 	origin, known, err := e.originOf(m, feed, past.Number)
 	found := past.Number < e.dropped || known && origin == past.Origin
 	if found && err == nil {

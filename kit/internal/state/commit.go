@@ -15,9 +15,9 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// series tracks one group's commits to the database. Each commit adds a record to the group's chain, in which a lost
-// commit shows as a gap. Each group has its own chain and its own lock, so groups commit concurrently. A chain
-// continues when its group's state is deleted, so that a lost deletion shows too.
+// series tracks one group's commits to the database. Each commit adds a record to a per-group sequence (chain), in
+// which a lost commit shows as a gap. Each group has its own sequence and its own lock, so groups commit concurrently.
+// The sequence continues when its group's state is deleted, so that a lost deletion shows too.
 type series struct {
 	chain pebbledb.Chain
 	// machine is the group's most recently opened Machine, or nil.
@@ -26,8 +26,8 @@ type series struct {
 	// their Pebble snapshot while they hold it: see package pebbledb.
 	mu      sync.RWMutex
 	commits uint64
-	// shelving is the group's shelves as of the last commit. merging has the runs that are inputs of a merge in
-	// progress.
+	// shelving lists the group's sorted files as of the last commit. merging has the files that are inputs of a
+	// compaction in progress.
 	shelving *shelving
 	merging  map[*sorted.Run]bool
 	// clears counts how often the group's state has been deleted. isWrong means that a scrub has found the rows corrupt
@@ -103,10 +103,8 @@ func (s stored) loadShelves() error {
 }
 
 // commit writes a group's batch without a sync, and closes it. Pebble's log keeps batches in order, so a crash loses
-// only the latest ones.
-//
-// edit is given the current shelves, which it must not modify. It returns the new shelves, or nil for a group without
-// state, and false to abandon the commit.
+// only the latest ones. edit is given the descriptions of the group's LSM trees (shelves), which it must not modify. It
+// returns the new descriptions, or nil for a group without state, and false to abandon the commit.
 func (s stored) commit(b *pebble.Batch, edit func([]shelf) ([]shelf, bool)) error {
 	db, series := s.db, s.series
 	files := db.guard.Files
@@ -136,8 +134,8 @@ func (s stored) commit(b *pebble.Batch, edit func([]shelf) ([]shelf, bool)) erro
 	})
 }
 
-// retire releases the shelving that a commit has replaced. If the commit has dropped a run, retire first syncs in the
-// background, so that the run's file is deleted only once the commit is durable.
+// retire releases the list of sorted files that a commit has replaced. If the commit has dropped a file, retire first
+// syncs in the background, so that the file is deleted only once the commit is durable.
 func (db *DB) retire(old *shelving, present []shelf) {
 	kept := runsOn(present)
 	if !slices.ContainsFunc(runsOn(old.shelves), func(r *sorted.Run) bool { return !slices.Contains(kept, r) }) {
@@ -156,7 +154,7 @@ func (db *DB) sync() error {
 	return db.guard.Use(func() error { return db.engine.LogData(nil, pebble.Sync) })
 }
 
-// clear durably deletes a group's head and rows, in one step.
+// clear durably deletes all of a group's stored state, in one step.
 func (db *DB) clear(group afloat.GroupID) error {
 	from, empty := db.storedOf(group), true
 	err := from.scan(headSpace.key(), endSpace.key(), func(_, _ []byte) bool {

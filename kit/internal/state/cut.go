@@ -32,8 +32,8 @@ import (
 // wait for. If a forced recovery upsets that count, a capture is dropped early or late, but its contents are never
 // wrong.
 
-// These limit the age and number of captures, in case a cut is never released. A capture keeps the database from
-// dropping old rows.
+// These limit the age and number of the states that a replica keeps for cross-group snapshots, in case a snapshot is
+// never released. Each kept state stops the database from dropping old rows.
 const captureLife, maxCaptures = 24 * time.Hour, 16
 
 // pageBytes is the size beyond which a page takes no more rows.
@@ -42,8 +42,8 @@ const pageBytes = 256 << 10
 // ErrNoCapture fails a read at a consistent cut, so that the client asks the group's other replicas.
 var ErrNoCapture = errors.New("this replica no longer has the state at that cut: it has restarted, or the cut was released")
 
-// capture is a machine's state at all cuts whose numbers are above after, and at most rows.head.cut. Queries read it
-// while the machine goes on applying entries.
+// capture is the state that a replica keeps as its part of cross-group snapshots (cuts). It serves all cuts whose
+// numbers are above after, and at most rows.head.cut. Queries read it while the machine goes on applying entries.
 type capture struct {
 	after    uint64
 	released map[uint64]bool
@@ -55,10 +55,10 @@ type capture struct {
 
 func (c *capture) serves(cut uint64) bool { return c.after < cut && cut <= c.rows.head.cut }
 
-// cuts returns the number of cuts that the capture serves.
+// cuts returns the number of cross-group snapshots that share this captured state.
 func (c *capture) cuts() int { return max(int(uint16(c.rows.head.cut-c.after)), 1) }
 
-// captures are a machine's open captures, oldest first.
+// captures are the states that a replica keeps for cross-group snapshots, oldest first.
 type captures struct {
 	mu   sync.Mutex
 	list []*capture
@@ -119,7 +119,8 @@ func (cs *captures) read(cut uint64, f func(*view) error) error {
 	return f(c.rows)
 }
 
-// pass captures the state, unless the group has already passed this consistent cut or a later one.
+// pass captures the group's state for the cross-group snapshot numbered cut, unless the group has already done so for
+// that snapshot or a later one.
 func (m *Machine) pass(cut uint64) {
 	if last := m.head.cut; cut > last {
 		m.head.cut = cut
@@ -127,8 +128,8 @@ func (m *Machine) pass(cut uint64) {
 	}
 }
 
-// NewCut returns the entry that begins a consistent cut. It goes to group 1, which assigns the cut's number and is the
-// first to pass it. The request must have Timed set. [Passed] reads the outcome.
+// NewCut returns the entry that begins a consistent snapshot across groups. It goes to group 1, which assigns the
+// snapshot's number and is the first to capture its state. The request must have Timed set. [Passed] reads the outcome.
 func NewCut(m route.Map) []byte { return opNewCut.begin(m) }
 
 func (m *Machine) newCut() []byte {
@@ -137,7 +138,8 @@ func (m *Machine) newCut() []byte {
 	return field.AppendUint(done.result(), m.head.cut)
 }
 
-// Cut returns the entry that has a group pass a consistent cut. Its outcome is read by [Passed].
+// Cut returns the entry that has a group capture its state for the cross-group snapshot numbered cut. [Passed] reads
+// the outcome.
 func Cut(m route.Map, cut uint64) []byte { return field.AppendUint(opCut.begin(m), cut) }
 
 func (m *Machine) cut(r *field.Reader) []byte {
@@ -146,7 +148,8 @@ func (m *Machine) cut(r *field.Reader) []byte {
 	return field.AppendUint(done.result(), cut)
 }
 
-// Passed is [Outcome] for a [NewCut] or a [Cut]. It returns the consistent cut's number.
+// Passed decodes the result of a [NewCut] or a [Cut], and returns the cross-group snapshot's number. If err is not nil,
+// it returns err.
 func Passed(result []byte, err error) (cut uint64, _ error) {
 	if result, err = Outcome(result, err); err != nil {
 		return 0, err
@@ -159,8 +162,8 @@ func Passed(result []byte, err error) (cut uint64, _ error) {
 // Release returns the entry that has every replica drop its capture of a consistent cut.
 func Release(m route.Map, cut uint64) []byte { return field.AppendUint(opRelease.begin(m), cut) }
 
-// SnapshotAtCut implements [afloat.Kind.SnapshotAtCut]. Like Snapshot, it checks the rows against the checksum in the
-// head.
+// SnapshotAtCut implements [afloat.Kind.SnapshotAtCut]. Like Snapshot, it checks the rows against the group's running
+// checksum.
 func (m *Machine) SnapshotAtCut(cut uint64) func(io.Writer) error {
 	return func(w io.Writer) error {
 		for p := (pager{}); !p.ended; {

@@ -67,8 +67,8 @@ type DB struct {
 
 	*opening
 	memory
-	// maxLoose is how many rows may be written to a shelf through Pebble before they are moved into a run: see
-	// shelves.go.
+	// maxLoose is how many row changes one of a group's LSM trees may keep in Pebble before they are moved into a
+	// sorted file: see shelves.go.
 	maxLoose  uint64
 	merging   merging
 	series    sync.Map // afloat.GroupID to *series
@@ -76,8 +76,8 @@ type DB struct {
 	closeOnce sync.Once
 }
 
-// opening is the open database, from one Open of Pebble to its Close. The guard's fuse blows when damage is found or a
-// write fails.
+// opening is the open database, from one Open of Pebble to its Close. guard stops all further writes once damage is
+// found or a write fails.
 type opening struct {
 	engine *pebble.DB
 	guard  *pebbledb.Engine

@@ -30,7 +30,7 @@ const (
 	opSetSwitch
 )
 
-// These entries and queries are for cuts, migrations and consumers.
+// These entries and queries are for cross-group snapshots, data migrations and feed consumers.
 const (
 	opNewCut op = iota + 32
 	opSeek
@@ -40,7 +40,7 @@ const (
 	opLastCut op = 97
 )
 
-// These are queries.
+// These operations are read-only queries, and are never written to the log.
 const (
 	opQuery op = iota + 64
 	opQueued
@@ -97,8 +97,8 @@ func readCall(r *field.Reader) Call {
 	}
 }
 
-// Tick returns the entry that advances the group's time and its horizon (horizon.go). The group then fires the timers
-// that are due, and forgets expired idempotency keys.
+// Tick returns the entry that advances the group's time, and the deadline up to which idempotency keys may be forgotten
+// (horizon.go). The group then fires the timers that are due, and forgets the expired keys.
 func Tick(m route.Map, h Horizon) []byte {
 	return field.AppendUint(field.AppendUint(opTick.begin(m), h.intakes), h.time)
 }

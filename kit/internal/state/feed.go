@@ -15,8 +15,8 @@ import (
 // slot.
 //
 // So a key that has moved has its earlier events in one group, and its later ones in another. To keep them in order, a
-// group that takes slots records a [Wait] after its last event. A consumer may read past that point only once it has
-// handled the giver's events up to the moment when the slots were frozen.
+// group that receives slots records a [Wait] after its last event. A consumer may read past that point only once it has
+// handled the events that the slots' previous group published before it stopped serving them.
 //
 // A restore or a forced recovery can take a group back to an earlier state, and it then reuses numbers for other
 // events. So an event also has an origin: a hash of the entry that published it, with that entry's term, index and
@@ -50,7 +50,7 @@ func waitKey(feed string, behind uint64, group afloat.GroupID) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(waitSpace.ofFeed(feed), behind), uint64(group))
 }
 
-// appendWaits appends a count, and then the waits that follow the events numbered first to last.
+// appendWaits appends a count, and then each [Wait] that is recorded after one of the events numbered first to last.
 func appendWaits(b []byte, from reader, feed string, first, last uint64) ([]byte, error) {
 	var waits []byte
 	count := 0
@@ -89,8 +89,8 @@ func (m *Machine) putExtent(feed string, e extent) error {
 	return m.set(extentSpace.ofFeed(feed), row)
 }
 
-// cause is the entry that is being applied, from which its events get their origin. The hash is computed only if an
-// event is published.
+// cause is the log entry that is being applied. The events that it publishes are tagged with its hash, which is
+// computed only if there is such an event.
 type cause struct {
 	entry *afloat.Command
 	hash  uint64
@@ -107,8 +107,8 @@ func (c *cause) origin() uint64 {
 	return c.hash
 }
 
-// countedBytes returns the size that an event's row counts for in its feed's retention. That is the whole row except
-// the origin at its start.
+// countedBytes returns the size that an event's row counts for in its feed's retention limit. That is the whole row
+// except the hash of the publishing entry at its start.
 func countedBytes(row []byte) uint64 { return uint64(len(row) - numberBytes) }
 
 // Publish adds an event to a feed.
@@ -144,8 +144,8 @@ func Retain(m route.Map, feed string, bytes uint64) []byte {
 	return field.AppendUint(field.AppendBytes(opRetain.begin(m), feed), bytes)
 }
 
-// Advance returns the entry that moves a consumer's cursor past the event with the given number and origin. It never
-// moves a cursor back.
+// Advance returns the entry that moves a consumer's cursor past an event. The event is named by its number, and by the
+// hash of the entry that published it (origin). The cursor never moves back.
 func Advance(m route.Map, feed, consumer string, past, origin uint64) []byte {
 	return append(field.AppendUint(field.AppendUint(field.AppendBytes(opAdvance.begin(m), feed), past), origin), consumer...)
 }
@@ -200,11 +200,12 @@ type Unread struct {
 	// read them.
 	After, Lost uint64
 	Events      []Event
-	// DroppedOrigin is the origin of the last event that was dropped.
+	// DroppedOrigin is the hash of the log entry that published the last event that was dropped.
 	DroppedOrigin uint64
 	// New means that the group has no cursor for the consumer, which has then handled none of the group's events.
 	New bool
-	// Waits must be met before the events are handled. Takers are the groups that have taken slots from this one.
+	// Waits name the events of other groups that the consumer must handle before Events. Takers are the groups to which
+	// this group has handed slots.
 	Waits  []Wait
 	Takers []afloat.GroupID
 }
@@ -245,7 +246,7 @@ func unread(from reader, moves []byte, r *field.Reader) ([]byte, error) {
 	return b, err
 }
 
-// UnreadIn is [Outcome] for an [UnreadQuery].
+// UnreadIn decodes the result of an [UnreadQuery]. If err is not nil, it returns err.
 func UnreadIn(result []byte, err error) (Unread, error) {
 	if result, err = Outcome(result, err); err != nil {
 		return Unread{}, err

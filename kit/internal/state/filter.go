@@ -19,13 +19,14 @@ const (
 	// lookup in 300 is a false positive.
 	builtBits, leastBits = 28, 13
 	blockBits            = 8 * sorted.FilterBlockBytes
-	// firstBlocks is the size of a new generation's filter.
+	// firstBlocks is the initial size, in blocks, of a Bloom filter of idempotency keys.
 	firstBlocks = 16
 )
 
 func hashOfID(key []byte) uint64 { return maphash.Bytes(keySeed, key[idOffset:]) }
 
-// filter is the Bloom filter of one generation of idempotency keys. Machine.mu guards it.
+// filter is the Bloom filter of one generation of idempotency keys, which are the keys that expire together. Machine.mu
+// guards it.
 type filter struct {
 	bitset sorted.Filter
 	noted  int
@@ -58,7 +59,7 @@ func (m *Machine) freeBlocks(f *filter) uint64 {
 	return uint64(max(m.db.filters.limit-m.db.filters.used.Load()+int64(f.noted), 0)) * 8 / blockBits
 }
 
-// beginFilter creates the filter of a new, empty generation.
+// beginFilter creates the empty Bloom filter for the idempotency keys that expire by the time end.
 func (m *Machine) beginFilter(end uint64) {
 	f := new(filter)
 	m.filters[end] = f
@@ -88,8 +89,9 @@ func (m *Machine) tendFilters() {
 	}
 }
 
-// buildFilter rebuilds a generation's filter. A host builds only one at a time. A read error is ignored here, because
-// it has either stopped the database, or will be met again by a command.
+// buildFilter rebuilds the Bloom filter for the idempotency keys that expire by the time end. A host builds only one
+// filter at a time. A read error is ignored here, because it has either stopped the database, or will be met again by a
+// command.
 func (m *Machine) buildFilter(f *filter, end uint64) {
 	select {
 	case m.db.building <- struct{}{}:

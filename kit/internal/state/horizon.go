@@ -24,19 +24,20 @@ import (
 // also stands in for the offsets that a replica has not seen, as before a restart: no key needs more real time than
 // lies between the horizon and its deadline.
 
-// ticksPerKeep is how many times a group with idempotency keys stores its horizon during the time for which it keeps a
-// key. If all replicas restart, the time since the last of those ticks does not count towards any key's expiry.
+// ticksPerKeep is how many times, within the lifetime of an idempotency key, a group writes an entry that records how
+// far its keys have aged. If all replicas restart, the time since the last such entry does not count towards any key's
+// expiry.
 const ticksPerKeep = 16
 
-// ageing is the part of a head that says which idempotency keys may be forgotten.
+// ageing is the part of a group's replicated state that says which idempotency keys may be forgotten.
 type ageing struct {
 	// horizon is the latest deadline whose keys may be forgotten. keptUntil is the latest deadline that any key has
 	// had.
 	horizon, keptUntil uint64
 	// keep is the longest [Call.Keep] of any key since the group last held none.
 	keep uint64
-	// intakes counts the moves that have brought in keys from another group. A tick raises the horizon only if its
-	// leader had seen all of them.
+	// intakes counts the slot moves that have brought in idempotency keys from another group. A leader's proposal to
+	// expire keys takes effect only if that leader had seen all of those moves.
 	intakes uint64
 }
 
@@ -58,9 +59,10 @@ func (o *offsets) add(offset int64) {
 type stopwatch struct {
 	// now is the monotonic clock at the start of the present batch.
 	now int64
-	// all has the offsets from which the spread is computed. recent has only those since the monotonic time began, at
-	// which the group's time was beganAt. recent replaces all once both clocks have advanced by a key's lifetime, so
-	// that an old jump stops counting.
+	// all is the range of offsets between the group's time and the monotonic clock. Its width is the margin by which
+	// idempotency keys are kept longer. recent has only the offsets since the monotonic time began, at which the
+	// group's time was beganAt. recent replaces all once both clocks have advanced by a key's lifetime, so that an old
+	// jump of the clock stops counting.
 	all, recent offsets
 	began       int64
 	beganAt     uint64
@@ -105,8 +107,9 @@ func (m *Machine) raiseHorizon(to uint64) {
 	}
 }
 
-// vouch returns the horizon that this replica would put in a tick, and the group's time at which the next tick is due.
-// An idle group needs two ticks to forget keys: the first only advances its time.
+// vouch returns the deadline up to which this replica would let idempotency keys be forgotten. It also returns the
+// group's time at which the next tick, the entry that carries that deadline, is due. An idle group needs two ticks to
+// forget keys: the first only advances its time.
 func (m *Machine) vouch() (_ Horizon, due uint64) {
 	h, w := &m.head, &m.stopwatch
 	due = m.nextToForget()
@@ -123,8 +126,8 @@ func (a *ageing) pack(b []byte) []byte {
 	return field.AppendUint(field.AppendUint(field.AppendUint(b, a.horizon), a.keptUntil), a.keep)
 }
 
-// unpackAgeing merges in the ageing of a group from which slots have moved here. It lowers the horizon to the giving
-// group's, so that the giving group's keys are kept long enough.
+// unpackAgeing merges in the expiry state of the idempotency keys that have moved here with slots. It lowers the
+// deadline up to which keys may be forgotten to that of their previous group, so that they are kept long enough.
 func (m *Machine) unpackAgeing(r *field.Reader) {
 	giver, h, w := ageing{horizon: r.Uint(), keptUntil: r.Uint(), keep: r.Uint()}, &m.head, &m.stopwatch
 	if !giver.holdsKeys() {

@@ -19,7 +19,7 @@ import (
 // so its rows can move to another group like any others. A key's row has a hash of the command, and the command's
 // result.
 
-// generation is the head's summary of one generation of idempotency keys.
+// generation summarises a set of idempotency keys with close deadlines, which are stored and deleted together.
 type generation struct {
 	// end names the generation, and last is the latest deadline in it. A row does not store its deadline, so one that
 	// has moved here counts as expiring at end.
@@ -28,8 +28,9 @@ type generation struct {
 	count, sum uint64
 }
 
-// endFor returns the end of the generation for a deadline. It rounds the deadline up to a multiple of a power of two of
-// seconds that is at most keep. So a key is kept for less than twice keep, and at most three generations are live.
+// endFor returns the time at which an idempotency key with this deadline is deleted, together with the rest of its
+// generation. It rounds the deadline up to a multiple of a power of two of seconds that is at most keep. So a key is
+// kept for less than twice keep, and at most three generations are live.
 func endFor(deadline uint64, keep time.Duration) uint64 {
 	width := uint64(time.Second) << (bits.Len64(uint64(keep/time.Second)|1) - 1)
 	return (deadline + width - 1) / width * width
@@ -88,7 +89,7 @@ func (m *Machine) replaceID(key, old, row []byte, deadline uint64) {
 
 // remember stores a command's result under its idempotency key.
 func (m *Machine) remember(key []byte, call *Call, row []byte) {
-	// The deadline is rounded up to a second, as an attempt's Until is.
+	// The deadline is rounded up to a whole second, as the client's own deadline (Call.Until) is.
 	deadline := max(call.until(), ((m.head.time+uint64(call.Keep))/uint64(time.Second)+1)*uint64(time.Second))
 	setEnd(key, endFor(deadline, call.Keep))
 	m.replaceID(key, nil, row, deadline)
@@ -113,16 +114,16 @@ func (m *Machine) prolong(key []byte, call *Call, row []byte) {
 	m.head.keptUntil = max(m.head.keptUntil, until)
 }
 
-// mayForget reports whether idempotency keys may be dropped now. During a move they may not: the receiving group gets
-// the giving group's rows before the giving group's horizon, and is not told of generations that the giving group
-// drops.
+// mayForget reports whether idempotency keys may be dropped now. While slots are moving in or out they may not. The
+// receiving group gets the keys' rows before it learns how far they have aged, and is not told of keys that the giving
+// group drops.
 func (m *Machine) mayForget() bool {
 	s := m.moves.State()
 	return s.In.From == 0 && s.Out.Phase == move.Idle
 }
 
-// forgetIDs drops the generations that the horizon has passed. Their rows are deleted by a write-back, which must
-// finish before the next entry is applied.
+// forgetIDs drops the generations of idempotency keys that have expired. Their rows are deleted by the next write to
+// the database, which must finish before the next entry is applied.
 func (m *Machine) forgetIDs() {
 	h := &m.head
 	h.generations = slices.DeleteFunc(h.generations, func(g generation) bool {
@@ -135,7 +136,7 @@ func (m *Machine) forgetIDs() {
 	})
 }
 
-// nextToForget returns the horizon at which a generation can be dropped, or Never.
+// nextToForget returns the earliest deadline at which a generation of idempotency keys can be dropped, or Never.
 func (m *Machine) nextToForget() uint64 {
 	next := uint64(Never)
 	for _, g := range m.head.generations {

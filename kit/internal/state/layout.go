@@ -16,9 +16,9 @@ import (
 // it.
 type space byte
 
-// These are the key spaces of a group's state. The keys of values and timers begin with a slot, and every idempotency
-// key, message and mark names its slots. timerQueue only indexes other rows. So all that belongs to a range of slots
-// can be picked out and moved.
+// These are the key spaces of a group's state. The keys of values and timers begin with a slot. Every idempotency key,
+// message, and record for deduplicating messages (mark) names its slots. timerQueue only indexes other rows. So all
+// that belongs to a range of slots can be picked out and moved.
 const (
 	headSpace     space = 0
 	extentSpace   space = 'F'
@@ -81,7 +81,7 @@ func after(prefix []byte) []byte {
 	return end
 }
 
-// hashOf returns a row's contribution to [head.sum], which is 0 for an absent row.
+// hashOf returns a row's contribution to the group's running checksum, [head.sum]. An absent row contributes 0.
 func hashOf(key, value []byte) uint64 { return hashWith(xxhash.Sum64(key), value) }
 
 func hashWith(keyHash uint64, value []byte) uint64 {
@@ -94,10 +94,11 @@ func hashWith(keyHash uint64, value []byte) uint64 {
 	return xxhash.Sum64(both[:])
 }
 
-// headFormat is the first byte of a head, and so of a snapshot.
+// headFormat is the format version with which a group's encoded [head], and so a snapshot, begins.
 const headFormat = 1
 
-// head is the part of a group's state that is in no row.
+// head is the part of a group's state that is not in key-value rows: its counters, its time and the slots that it
+// serves.
 type head struct {
 	// founded is the number of groups that first shared the slots. owned are the slots that this group serves. The
 	// group's first entry sets both.
@@ -110,7 +111,7 @@ type head struct {
 	time uint64
 	// seq is the number of the last message that was put in the outbox. queued counts the messages that are there now.
 	seq, queued uint64
-	// cut is the last cut that the group has passed: see cut.go.
+	// cut is the number of the last cross-group snapshot for which the group has captured its state: see cut.go.
 	cut uint64
 	// sum is the sum of the hashes of all rows. It is kept up to date with each change, and serves as their checksum.
 	sum uint64
@@ -134,11 +135,12 @@ func (h *head) appendTo(b []byte) []byte {
 	return field.AppendBytes(appendRanges(appendGenerations(b, h.generations), h.owned), h.moves)
 }
 
-// slotsKey returns the key of a second row of the head, which a group has once it has taken part in a move. That row
-// holds head.owned and head.moves. They grow with each move, so they are written only when they change.
+// slotsKey returns the key of the row that stores head.owned and head.moves, once the group has taken part in a move of
+// slots. Those fields grow with each move, so they are kept apart from the rest of the head, and written only when they
+// change.
 func slotsKey() []byte { return append(headSpace.key(), 0) }
 
-// headRows returns the rows that store the head and the stamp.
+// headRows returns the rows that store the group's [head], and the stamp that names its last applied entry.
 func (m *Machine) headRows() (rows []change) {
 	h := m.head
 	if len(h.moves) > 0 {

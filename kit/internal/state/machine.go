@@ -29,7 +29,8 @@ type Rules interface {
 
 // Work is what a group needs its leader to do.
 type Work struct {
-	// Due is the group's time at which it next needs a tick, in nanoseconds since 1970, or Never.
+	// Due is the group's time at which its leader must next write an entry to fire timers or expire idempotency keys.
+	// It is in nanoseconds since 1970, or Never.
 	Due     uint64
 	Horizon Horizon
 	// Queued means that the outbox has messages that may be delivered. None has a number above Seq.
@@ -40,7 +41,8 @@ type Work struct {
 	Sent      []Message
 	SentAfter uint64
 	WasEmpty  bool
-	// Cut is the last cut that the group has passed, and Owned are the slots that it serves. Tenure changes whenever those do.
+	// Cut is the number of the group's last cross-group snapshot. Owned are the slots that the group serves, and Tenure
+	// changes whenever those slots do.
 	Cut, Tenure uint64
 	Owned       SlotSet
 	// Published names the feeds that have new events. It is valid only during the report.
@@ -57,8 +59,8 @@ type Machine struct {
 
 	series *series
 
-	// restoring makes queries wait while Restore runs. The courier and the mover do not wait: they are refused
-	// meanwhile, and try again.
+	// restoring makes queries wait while Restore runs. The background readers that deliver messages and move slots do
+	// not wait: they are refused meanwhile, and try again.
 	restoring sync.RWMutex
 	// mu is held to change the rows, the head or the stamp. It is also held to read them, except by the goroutine on
 	// which the host applies entries.
@@ -85,16 +87,16 @@ type Machine struct {
 	filters   map[uint64]*filter
 	forgotten bool
 	stopwatch stopwatch
-	// traced is the value of head.sum that was last mixed into head.trail.
+	// traced is the rows' checksum (head.sum) as it was last mixed into the hash of the group's history (head.trail).
 	traced uint64
 	post
 	gauges
 	captures captures
 	moves    *move.Replica
-	// reported is the last value of moves that was passed to report.
+	// reported is the last value of m.moves that was passed to the host's callback, m.report.
 	reported *move.Replica
-	// served is head.owned as of the last report. slotsStored means that the database has the current head.owned and
-	// head.moves.
+	// served are the slots that the group served when it last called m.report. slotsStored means that the database has
+	// the current head.owned and head.moves.
 	served      SlotSet
 	slotsStored bool
 }
@@ -145,8 +147,8 @@ func (m *Machine) rebuild() (err error) {
 	return errors.Join(err, m.loadMarks(), m.loadBacklog(), m.loadConsumers())
 }
 
-// reportWork reports the work that the group has for its leader, including the messages that were sent since the head
-// was before.
+// reportWork reports the work that the group has for its leader. That includes the messages that were sent since the
+// earlier state that is passed as before.
 func (m *Machine) reportWork(before head) {
 	h := &m.head
 	if last := m.served.Ranges; len(last) != len(h.owned) || len(last) > 0 && &last[0] != &h.owned[0] { // The slots are never changed in place.

@@ -12,9 +12,11 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A mark is a receiver's record of the messages that it has run, by which it drops duplicates: see message.go. Each
-// parcel of messages raises one mark, which is looked up by the hashes of its sending and its receiving slots. So a
-// parcel's cost depends neither on how many ranges those slots form, nor on how many other marks there are.
+// A mark is a receiver's record of the messages that it has run, by which it drops duplicates: see message.go.
+//
+// Each batch of messages from one group (a parcel) raises one mark, which is looked up by the hashes of its sending and
+// its receiving slots. So a parcel's cost depends neither on how many ranges those slots form, nor on how many other
+// marks there are.
 //
 // Marks overlap only after slots have moved. So the first parcel between two groups after a move looks at all marks,
 // and removes from the others whatever its own mark now implies. Once no other mark overlaps it, its mark is flagged as
@@ -43,7 +45,8 @@ func (s SlotSet) overlaps(other SlotSet) bool {
 	return slices.ContainsFunc(few, func(r route.Range) bool { return route.Touched(many, r) })
 }
 
-// shortSet is the number of ranges up to which an entry always lists a set in full, instead of by its name.
+// shortSet is the number of ranges up to which an entry always lists a set of slots in full, instead of giving only its
+// hash.
 const shortSet = 4
 
 // appendTo appends the set's ranges if the set is short or inFull is true. Otherwise it appends an empty list and the
@@ -74,21 +77,22 @@ func readSet(r *field.Reader) SlotSet {
 type mark struct {
 	from, to SlotSet
 	seq      uint64
-	// These fields only save lookups, so replicas need not agree on them. alone means that no other mark overlaps this
-	// one. servedIn is one more than the last tenure in which the group was seen to serve all of the receiving slots.
+	// These fields only save lookups, so replicas need not agree on them. alone means that no other deduplication
+	// record covers any of the same pairs of slots. servedIn is head.tenure+1 as of the last time that the group was
+	// seen to serve all of the receiving slots.
 	alone    bool
 	servedIn uint64
 	// key is nil until numberKey is first called.
 	key []byte
 }
 
-// markName identifies a mark by the names of its sending and its receiving slots.
+// markName identifies a record for deduplicating messages by the hashes of its sending and its receiving slots.
 type markName [2]uint64
 
 func (k *mark) name() markName { return markName{k.from.name, k.to.name} }
 
-// numberKey returns the key of the row with the mark's number. The mark's ranges are in a second row, since the number
-// changes with each parcel and the ranges never do.
+// numberKey returns the key of the row that stores k.seq, the highest message number that has run. The slot ranges are
+// in a second row, since the number changes with each delivery and the ranges never do.
 func (k *mark) numberKey() []byte {
 	if k.key == nil {
 		k.key = slices.Clip(binary.BigEndian.AppendUint64(markSpace.at(k.from.name), k.to.name))
@@ -124,8 +128,8 @@ func scanMarks(from reader, visit func(*mark)) error {
 	})
 }
 
-// raiseMark raises a mark's number to at least seq, and creates the mark if it is new. It leaves overlapping marks to
-// the caller.
+// raiseMark records that every message from one set of slots to another has run, up to the number seq. It creates the
+// record if it is new, and leaves overlapping records to the caller.
 func (m *Machine) raiseMark(from, to SlotSet, seq uint64) *mark {
 	k := m.marks[markName{from.name, to.name}]
 	if k == nil {
@@ -141,7 +145,8 @@ func (m *Machine) raiseMark(from, to SlotSet, seq uint64) *mark {
 	return k
 }
 
-// overlapping returns the other marks that cover some of the same pairs of sending and receiving slots as k.
+// overlapping returns the other deduplication records that cover some of the same pairs of sending and receiving slots
+// as k.
 func (m *Machine) overlapping(k *mark) (others []*mark) {
 	if k.alone {
 		return nil
@@ -154,8 +159,8 @@ func (m *Machine) overlapping(k *mark) (others []*mark) {
 	return others
 }
 
-// supersede removes from the overlapping marks in others whatever k implies, and keeps the rest of each as smaller
-// marks. None of those pieces overlaps k, so the order of others does not matter.
+// supersede removes from the overlapping deduplication records in others whatever k implies, and keeps the rest of each
+// as smaller records. None of those pieces overlaps k, so the order of others does not matter.
 func (m *Machine) supersede(k *mark, others []*mark) {
 	k.alone = true
 	for _, old := range others {
@@ -178,8 +183,8 @@ func (m *Machine) addPiece(from, to []route.Range, seq uint64) {
 	}
 }
 
-// heldSlots returns the slots that the group serves, or may come to serve through a move in progress. It needs no marks
-// for other slots, since a later move would bring their marks along.
+// heldSlots returns the slots that the group serves, or may come to serve through a move in progress. The group needs
+// no records to deduplicate messages to other slots, since a later move would bring those records along.
 func (m *Machine) heldSlots() []route.Range {
 	s := m.moves.State()
 	held := route.Union(m.head.owned, s.Owned)
@@ -192,7 +197,8 @@ func (m *Machine) heldSlots() []route.Range {
 	return held
 }
 
-// packMarks appends a count, and then the marks for a range of receiving slots that is moving to another group.
+// packMarks appends a count, and then the records that deduplicate messages to a range of slots which is moving to
+// another group.
 func (m *Machine) packMarks(b []byte, slots route.Range) []byte {
 	var packed [][]byte
 	for _, k := range m.marks {

@@ -36,7 +36,8 @@ type memory struct {
 	// a semaphore that lets one filter be built at a time.
 	filters, keys pool
 	building      chan struct{}
-	// writers is a semaphore for the write-backs that nobody is waiting for.
+	// writers is a semaphore that limits the background writes of changed rows to the database. A write that somebody
+	// is waiting for bypasses it.
 	writers chan struct{}
 
 	machinesMu sync.RWMutex
@@ -65,7 +66,8 @@ func (mem *memory) next(p *pool) (_ *Machine, count int) {
 	return mem.machines[p.turn.Add(1)%uint64(count)], count
 }
 
-// In one turn, a machine looks for rows to evict in 1/shedShare of its cache, and in at most shedChunks chunks.
+// Each time that a machine is asked to give up memory, it looks for rows to evict in 1/shedShare of its cache, and in
+// at most shedChunks chunks.
 const shedShare, shedChunks = 16, 64
 
 // trim brings the pools within their limits. It skips a machine that is locked, since that machine calls trim itself

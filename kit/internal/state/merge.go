@@ -6,9 +6,9 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// Runs are compacted by size tiers. A shelf's newest runs are merged once their total size is some factor times that of
-// the oldest of them. So each time that a shelf grows by that factor, a row is rewritten once more, and the shelf gains
-// a few runs. Merges change no row, so replicas need not agree on them.
+// The sorted files of each LSM tree are compacted by size tiers. The newest files are merged once their total size is
+// some factor times that of the oldest of them. So each time that a tree grows by that factor, a row is rewritten once
+// more, and the tree gains a few files. Merges change no row, so replicas need not agree on them.
 
 const (
 	// These are the factors by which the newest sorted runs must outgrow an older one before they are merged, for
@@ -17,8 +17,8 @@ const (
 	// A host runs up to smallMerges small merges at a time, and up to largeMerges large ones as well. A large merge has
 	// at least sorted.BulkBytes, and is paced by the I/O budget.
 	smallMerges, largeMerges = 4, 2
-	// A write-back to a shelf (a small LSM tree) that has tooManyRuns runs first waits for the small merges that are
-	// queued.
+	// tooManyRuns is the number of sorted files in one LSM tree at which a write to that tree first waits for the small
+	// merges that are queued.
 	tooManyRuns = 32
 )
 
@@ -45,8 +45,8 @@ func (db *DB) awaitMerges(on shelf) {
 	}
 }
 
-// dueToMerge returns how many of the shelf's newest runs should be merged, or 0, and their total size. It takes all
-// runs if deletions hide about half of the rows.
+// dueToMerge returns how many of the LSM tree's newest sorted files should be merged, or 0, and their total size. It
+// takes all files if deletions hide about half of the rows.
 func (s *shelf) dueToMerge(busy map[*sorted.Run]bool) (n int, size uint64) {
 	growth := uint64(valueGrowth)
 	if space(s.name[0]) == idSpace {
@@ -90,7 +90,7 @@ func (s stored) beginMerges() {
 	}
 }
 
-// merge merges some runs of a shelf into one, and commits that in their place, unless the shelf (a small LSM tree) has
+// merge merges some sorted files of an LSM tree into one, and commits the new file in their place, unless the tree has
 // been dropped meanwhile. It returns no error, because a failure has already stopped the database or the group.
 func (s stored) merge(inputs shelf, placing sorted.Placing) {
 	var sources []sorted.Rows

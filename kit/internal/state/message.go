@@ -29,8 +29,8 @@ import (
 // recovery does not reuse a number, and its new messages are not mistaken for duplicates.
 
 // maxLocal is the most messages that one handler, and the handlers that it triggers, may run within the same entry.
-// Further ones go through the outbox, so an endless exchange cannot hold up the group. The limit decides what an entry
-// does, so it is part of the format.
+// Further ones go through the outbox, so an endless exchange cannot hold up the group. Every build must use the same
+// value, or replicas would diverge.
 const maxLocal = 256
 
 // Ref names a message by its number, and by the slot that has sent it.
@@ -49,7 +49,7 @@ type Message struct {
 	// To is the slot that it is for, and Level is the application level at which it was sent.
 	To    route.Slot
 	Level uint16
-	// Row is the value of its row in the outbox: an encoded letter.
+	// Row is the message as the outbox stores it: an encoded [letter].
 	Row []byte
 }
 
@@ -92,7 +92,8 @@ type post struct {
 	sent    []Message
 	marks   map[markName]*mark
 	backlog backlog
-	// addedToBacklog is set when a message is sent to a crowded slot: see backlog.go.
+	// addedToBacklog is set when a message is sent to a slot for which more than slotBytes already wait in the outbox:
+	// see backlog.go.
 	addedToBacklog bool
 }
 
@@ -160,10 +161,11 @@ type Parcel struct {
 	Messages []Message
 }
 
-// Deliver returns the entry that runs the messages of some parcels, which are all for the slots in to. cut is the
-// latest cut that any of their senders has passed. [Number] reads the outcome, which is the receiver's latest cut.
+// Deliver returns the entry that runs some batches of messages, which are all for the slots in to. cut is the number of
+// the latest cross-group snapshot in which any of their senders has taken part. [Number] reads the outcome, which is
+// the receiver's latest such number.
 //
-// Long sets of slots are sent only by their names, unless inFull is set. After [ErrUnknownSlots], send the delivery
+// Long sets of slots are sent only as their hashes, unless inFull is set. After [ErrUnknownSlots], send the delivery
 // again with inFull.
 func Deliver(m route.Map, cut uint64, to SlotSet, parcels []Parcel, inFull bool) []byte {
 	b := field.AppendUint(to.appendTo(field.AppendUint(opDeliver.begin(m), cut), inFull), len(parcels))
@@ -228,8 +230,8 @@ func (m *Machine) deliver(r *field.Reader) ([]byte, error) {
 	return field.AppendUint(done.result(), m.head.cut), nil
 }
 
-// fillInSlots looks up the ranges of the sets that a delivery gives only by name, in the marks of its parcels. It
-// reports whether every set then has its ranges.
+// fillInSlots finds the ranges of the slot sets that a delivery gives only by hash. It looks in the deduplication
+// records that earlier deliveries have left, and reports whether every set then has its ranges.
 func (m *Machine) fillInSlots(to *SlotSet, parcels []Parcel) bool {
 	for i := range parcels {
 		from := &parcels[i].From
@@ -242,8 +244,8 @@ func (m *Machine) fillInSlots(to *SlotSet, parcels []Parcel) bool {
 	return to.Ranges != nil
 }
 
-// servesAll reports whether the group serves all of some slots. k is nil, or a mark with exactly those receiving slots,
-// which caches the answer.
+// servesAll reports whether the group serves all of some slots. k is nil, or a deduplication record with exactly those
+// receiving slots, in which the answer is cached.
 func (m *Machine) servesAll(slots SlotSet, k *mark) bool {
 	if k != nil && k.servedIn == m.head.tenure+1 {
 		return true
@@ -255,8 +257,8 @@ func (m *Machine) servesAll(slots SlotSet, k *mark) bool {
 	return serves
 }
 
-// receiveParcel runs a parcel's messages, and raises its mark. It stops early, and returns false, if a handler sends to
-// a crowded slot while the outbox is larger than relayBytes.
+// receiveParcel runs a batch of messages, and records that they have run. To apply backpressure, it stops early and
+// returns false if a handler sends to a backlogged slot while the outbox is larger than relayBytes.
 func (m *Machine) receiveParcel(p Parcel, to SlotSet) (goOn bool, _ error) {
 	own := m.raiseMark(p.From, to, 0)
 	others := m.overlapping(own)
@@ -278,7 +280,7 @@ func (m *Machine) receiveParcel(p Parcel, to SlotSet) (goOn bool, _ error) {
 	return goOn, nil
 }
 
-// receive runs a message, unless one of marks says that it has already run.
+// receive runs a message, unless one of the deduplication records in marks says that it has already run.
 func (m *Machine) receive(message Message, marks []*mark) error {
 	l, err := decodeLetter(message.Row)
 	if err != nil || slices.ContainsFunc(marks, func(k *mark) bool { return k.covers(l.from, route.SlotOf(l.key), message.Seq) }) {
@@ -288,8 +290,8 @@ func (m *Machine) receive(message Message, marks []*mark) error {
 	return m.deliverLocal()
 }
 
-// Forget returns the entry that removes delivered messages from the outbox. cut is the latest cut that any of their
-// receivers had passed.
+// Forget returns the entry that removes delivered messages from the outbox. cut is the number of the latest cross-group
+// snapshot in which any of their receivers had taken part.
 func Forget(m route.Map, cut uint64, delivered []Ref) []byte {
 	b := field.AppendUint(opForget.begin(m), cut)
 	var last uint64
@@ -323,8 +325,8 @@ func (m *Machine) forget(r *field.Reader) ([]byte, error) {
 var ErrStaleTenure = errors.New("the group's state has changed since its last report")
 
 // Outbox calls visit, in order and until it returns false, with the undelivered messages whose numbers are above after
-// and at most upTo. It skips messages from slots that the group does not serve. It fails with [ErrStaleTenure] unless
-// the machine is in the given tenure, and has reached the number upTo.
+// and at most upTo. It skips messages from slots that the group does not serve. It fails with [ErrStaleTenure] if the
+// group's slots have changed since it reported tenure, or if it has not reached the number upTo.
 func (db *DB) Outbox(group afloat.GroupID, tenure, after, upTo uint64, visit func(Message) bool) error {
 	m := db.seriesOf(group).machine.Load()
 	if m == nil {
@@ -348,7 +350,7 @@ func (db *DB) Outbox(group afloat.GroupID, tenure, after, upTo uint64, visit fun
 // Queued returns the query that counts a group's undelivered messages. Its outcome is read by [Number].
 func Queued(m route.Map) []byte { return opQueued.begin(m) }
 
-// Number is [Outcome] for an answer that is one number.
+// Number decodes a result that is one number. If err is not nil, it returns err.
 func Number(result []byte, err error) (uint64, error) {
 	if result, err = Outcome(result, err); err != nil {
 		return 0, err

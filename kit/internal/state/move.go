@@ -15,14 +15,15 @@ import (
 // This file connects the machine to package move, which hands slots from one group, the giver, to another, the taker.
 //
 // A slot's values, timers, idempotency keys and undelivered messages move as rows. A group may hold rows of slots that
-// it does not serve: the taker before the move ends, and the giver from the freeze until it has swept them away. Such
-// rows are never read, fired, expired or delivered.
+// it does not serve: the taker before the move ends, and the giver from when it stops serving them until it has deleted
+// them. Such rows are never read, fired, expired or delivered.
 //
-// Everything else moves as the baggage, one string that is packed at the freeze. It has the giver's time, last message
-// number and horizon, its marks for the slots, its switches and migrations, and the position of each of its feeds.
+// Everything else moves as one string, the baggage, which is packed when the giver stops serving the slots. It has the
+// giver's time and last message number, how far its idempotency keys have aged, its records for deduplicating messages
+// to the slots, its feature switches and migrations, and the position of each of its feeds.
 
-// sweepRows is how many rows one entry scans when it deletes the rows of slots that the group does not own. It decides
-// what an entry does, so it is part of the format.
+// sweepRows is how many rows one entry scans when it deletes the rows of slots that the group does not own. Every build
+// must use the same value, or replicas would diverge.
 const sweepRows = 1024
 
 // Move returns the entry for a step of a move.
@@ -130,7 +131,8 @@ func (s store) Put(slots route.Range, rows []move.Row) error {
 	return nil
 }
 
-// fits reports whether a row is well formed, and belongs to one of the slots. A correct mover sends no other.
+// fits reports whether a row that another group has sent is well formed, and belongs to one of the moving slots. A
+// correct sender sends no other.
 func fits(row move.Row, slots route.Range) bool {
 	if !isRowKey(row.Key) {
 		return false
@@ -206,14 +208,16 @@ func (s store) Unpack(giver afloat.GroupID, baggage []byte) (err error) {
 	return err
 }
 
-// packFeed appends a feed's name, its retention, its last event's number, and the waits that follow that event.
+// packFeed appends a feed's name, its retention limit, its last event's number, and each [Wait] that is recorded after
+// that event.
 func (s store) packFeed(b []byte, feed string) ([]byte, error) {
 	e, extentErr := extentOf(s, feed)
 	b, waitsErr := appendWaits(field.AppendUint(field.AppendUint(field.AppendBytes(b, feed), e.retention), e.last), s, feed, e.last, e.last)
 	return b, errors.Join(extentErr, waitsErr)
 }
 
-// unpackFeed records waits, so that a feed's consumers handle the giving group's events before this group's later ones.
+// unpackFeed records that a feed's consumers must handle the events of the group from which slots have moved here,
+// before this group's later events.
 func (s store) unpackFeed(giver afloat.GroupID, r *field.Reader) error {
 	feed, retention, last := string(r.Bytes()), r.Uint(), r.Uint()
 	e, err := extentOf(s, feed)

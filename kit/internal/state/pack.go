@@ -8,8 +8,8 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// packResultBytes is the size of a pack's result at which its remaining commands are refused with [ErrPutOff]. It
-// decides what an entry does, so it is part of the format.
+// packResultBytes limits the results of the commands that share one entry. Once they reach this size, the remaining
+// commands are refused with [ErrPutOff]. Every build must use the same value, or replicas would diverge.
 const packResultBytes = 256 << 10
 
 // Pack combines the entries of several commands into one entry, which runs them in order. An empty element is skipped.
@@ -26,7 +26,8 @@ func Pack(m route.Map, commands [][]byte) []byte {
 	return b
 }
 
-// AnswersIn returns for each of a pack's commands the result that an entry of its own would have had.
+// AnswersIn splits the result of a [Pack] entry. For each command it returns the result that an entry of its own would
+// have had.
 func AnswersIn(result []byte, commands int) ([][]byte, error) {
 	outcome, err := Outcome(result, nil)
 	if err != nil {
@@ -64,7 +65,7 @@ func readPacked(pack *field.Reader) (_ Call, ok bool) {
 	return call, o == opCommand && r.Err() == nil
 }
 
-// packed is one of a pack's commands.
+// packed is one of the commands that [Pack] has combined into one entry.
 type packed struct {
 	Call
 	ok bool

@@ -12,14 +12,15 @@ type prefetcher struct {
 	// firstRow is the table and id that the previous handler read first, encoded as in a row's key.
 	firstRow []byte
 	key      []byte
-	// These are what to prefetch: tags in the machine's two tables, and hashes in the filters of idempotency keys.
+	// These are the key hashes to prefetch: cached and pending in the machine's two in-memory hash tables, and ids in
+	// the Bloom filters of idempotency keys.
 	cached, pending []uint32
 	ids             []uint64
 	// sink keeps the compiler from dropping the reads.
 	sink uint64
 }
 
-// maxGuessBytes is the longest table and id that is guessed.
+// maxGuessBytes is the longest table name and id for which the next handler's row is predicted and prefetched.
 const maxGuessBytes = 64
 
 func (p *prefetcher) expectHandlerAt(key string) {
@@ -50,8 +51,8 @@ func (m *Machine) prefetch() {
 	p.cached, p.pending, p.ids = p.cached[:0], p.pending[:0], p.ids[:0]
 }
 
-// touch prefetches the index positions of some tags, and then the records whose tags match. It returns a meaningless
-// sum of what it read.
+// touch prefetches into the CPU cache the index positions of some key hashes (tags), and then the records that match
+// them. It returns a meaningless sum of what it read.
 func (t *table) touch(tags []uint32) (sum uint64) {
 	if t.index == nil {
 		return 0

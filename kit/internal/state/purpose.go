@@ -24,7 +24,8 @@ type Purpose struct {
 	// Founded is the number of initial groups that the request assumes. It must be checked, because a new group adopts
 	// the number in its first entry.
 	Founded uint64
-	// Consumer is set for Following. Passes is the consistent cut that the entry has its group pass, or 0.
+	// Consumer is the feed consumer's name, if Use is Following. Passes is the number of the cross-group snapshot for
+	// which the entry has its group capture its state, or 0.
 	Consumer string
 	Passes   uint64
 }
@@ -54,5 +55,6 @@ func PurposeOf(data []byte) (p Purpose) {
 	return p
 }
 
-// LastCut returns the query for the last consistent cut that a group has passed. Its outcome is read by [Number].
+// LastCut returns the query for the number of the last cross-group snapshot in which a group has taken part. [Number]
+// reads the outcome.
 func LastCut(m route.Map) []byte { return opLastCut.begin(m) }

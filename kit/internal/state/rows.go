@@ -18,8 +18,8 @@ type rows struct {
 	// writing, unless nil, is the write-back in progress. Its changes are older than those in cached and pending, and
 	// newer than the stored rows.
 	writing *writeBack
-	// ordered has the changes of all three, sorted by key. Only scans and views need it, so it is updated lazily: see
-	// order.
+	// ordered has all changes in memory, from cached, pending and writing, sorted by key. Only scans and views need it,
+	// so [rows.order] updates it lazily.
 	ordered *btree.BTreeG[change]
 
 	// While undoable is set, undo has the previous value of each row that has changed since the savepoint. undoBytes is
@@ -130,8 +130,8 @@ func (r *rows) release() {
 	}
 }
 
-// order returns a snapshot of the changes in memory, sorted by key. Unless all is set, only the changes to cached
-// spaces are up to date in it.
+// order returns a snapshot of the changes in memory, sorted by key. Unless all is set, it is up to date only for the
+// keys for which [isCached] is true.
 func (r *rows) order(all bool) *btree.BTreeG[change] {
 	if r.ordered == nil {
 		r.ordered = btree.NewG(8, func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 })

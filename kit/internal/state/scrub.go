@@ -10,9 +10,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Replicas are compared by their heads, in which a running checksum (head.sum) stands for the rows. The scrub checks
-// that the stored rows really add up to that checksum. It also reads every row, so that a damaged file is found while
-// the peers still have a good copy.
+// Replicas are compared by a running checksum of their rows (head.sum), and not by the rows themselves. The scrub
+// checks that the stored rows really add up to that checksum. It also reads every row, so that a damaged file is found
+// while the peers still have a good copy.
 
 // Scrub checks every group once in each interval, until ctx ends. The first pass comes after a hundredth of the
 // interval, as in the host's store. It calls found for each group whose rows are wrong. Every query and write of that

@@ -21,21 +21,23 @@ import (
 // run is durable before a batch names it, and is deleted only once a batch that drops it is durable. So a crash always
 // leaves a consistent state.
 
-// shelf describes one shelf, a small LSM tree that holds a group's values or one generation of its idempotency keys. It
-// is immutable once it is part of a [shelving].
+// shelf describes a small LSM tree that holds a group's values, or those of its idempotency keys that expire together.
+// It is immutable once it is part of a [shelving].
 type shelf struct {
-	// name is the common prefix of its rows' keys.
+	// name is the common prefix of the keys of the tree's rows.
 	name string
-	// These count all writes to its loose rows since it last had none.
+	// looseRows and looseBytes count the writes that the tree has kept in Pebble since it last moved them all into a
+	// sorted file.
 	looseRows, looseBytes uint64
-	// looseKeys is a Bloom filter of the loose rows' keys, by xxHash64, so that few lookups of other rows reach Pebble.
+	// looseKeys is a Bloom filter, by xxHash64, of the keys that the tree keeps in Pebble rather than in sorted files.
+	// So few lookups of other keys reach Pebble.
 	looseKeys sorted.Filter
-	// runs are its sorted files, newest first.
+	// runs are the tree's sorted files, newest first.
 	runs []*sorted.Run
 }
 
-// shelving is a group's shelves as of one commit, sorted by name. It is reference-counted, and keeps their runs from
-// being deleted while it is held.
+// shelving describes a group's LSM trees as of one commit, sorted by name. It is reference-counted, and keeps their
+// sorted files from being deleted while it is held.
 type shelving struct {
 	shelves []shelf
 	refs    atomic.Int64
@@ -43,7 +45,7 @@ type shelving struct {
 
 func isShelved(s space) bool { return s == valueSpace || s == idSpace }
 
-// shelfName returns the name of the shelf (a small LSM tree) for a row's key, which must be in a shelved space.
+// shelfName returns the key prefix that names the LSM tree for a row. The row must be a value or an idempotency key.
 func shelfName(key []byte) []byte {
 	if space(key[0]) == idSpace {
 		return key[:min(idOffset, len(key))]
@@ -51,7 +53,7 @@ func shelfName(key []byte) []byte {
 	return key[:1]
 }
 
-// shelfIn returns the shelf with the given name, or an empty one if there is none.
+// shelfIn returns the LSM tree with the given name, or an empty one if there is none.
 func shelfIn(shelves []shelf, name []byte) shelf {
 	for _, s := range shelves {
 		if s.name == string(name) {
@@ -61,8 +63,7 @@ func shelfIn(shelves []shelf, name []byte) shelf {
 	return shelf{name: string(name)}
 }
 
-// withShelf returns a sorted copy of shelves, in which s is added or replaces the shelf (a small LSM tree) of the same
-// name.
+// withShelf returns a sorted copy of a list of LSM trees, in which s is added or replaces the tree of the same name.
 func withShelf(shelves []shelf, s shelf) []shelf {
 	shelves = append(slices.DeleteFunc(slices.Clone(shelves), func(other shelf) bool { return other.name == s.name }), s)
 	slices.SortFunc(shelves, func(a, b shelf) int { return strings.Compare(a.name, b.name) })
@@ -76,7 +77,8 @@ func runsOn(shelves []shelf) (runs []*sorted.Run) {
 	return runs
 }
 
-// newShelving returns a shelving with one reference, which is the caller's.
+// newShelving returns a reference-counted list of LSM trees that keeps their files from being deleted. The caller holds
+// its one reference.
 func newShelving(shelves []shelf) *shelving {
 	for _, r := range runsOn(shelves) {
 		r.Hold()
@@ -89,7 +91,7 @@ func (s *shelving) hold() *shelving {
 	return s
 }
 
-// release drops a reference to a shelving, and deletes the runs that nobody then holds.
+// release drops a reference to a list of LSM trees, and deletes the sorted files that nobody then holds.
 func (db *DB) release(s *shelving) {
 	if s.refs.Add(-1) > 0 {
 		return
@@ -101,8 +103,8 @@ func (db *DB) release(s *shelving) {
 	}
 }
 
-// shelvesKey returns the key of the row that lists the shelves. The row differs between replicas, so it is in no
-// snapshot.
+// shelvesKey returns the key of the row that lists the group's LSM trees and their files. The row differs between
+// replicas, so it is in no snapshot.
 func shelvesKey() []byte { return append(headSpace.key(), 1) }
 
 func appendShelves(b []byte, shelves []shelf) []byte {
@@ -131,8 +133,8 @@ func readShelves(row []byte, folder *sorted.Folder) (shelves []shelf, _ error) {
 	return shelves, r.End()
 }
 
-// appendLoose appends the form in which Pebble stores a loose row: the value and one extra byte, or nothing for a
-// deletion. A deletion must be stored, because it hides any older row in the runs.
+// appendLoose appends the form in which Pebble stores a row that is not yet in a sorted file: the value and one extra
+// byte, or nothing for a deletion. A deletion must be stored, because it hides any older row in the sorted files.
 
 func appendLoose(b, value []byte) []byte {
 	if value == nil {
@@ -148,7 +150,7 @@ func valueInLoose(row []byte) []byte {
 	return row[:len(row)-1]
 }
 
-// overlaps reports whether the shelf could have a key from lower to just below upper.
+// overlaps reports whether the LSM tree could have a key from lower to just below upper.
 func (s *shelf) overlaps(lower, upper []byte) bool {
 	return s.name < string(upper) && (string(lower) < s.name || bytes.HasPrefix(lower, []byte(s.name)))
 }

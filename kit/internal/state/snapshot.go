@@ -13,7 +13,8 @@ import (
 	"github.com/afloat-raft/afloat/move"
 )
 
-// A snapshot is the head, then every row in key order, and then an empty key. So equal states give equal bytes.
+// A snapshot is the group's counters and slots (its head), then every row in key order, and then an empty key. So equal
+// states give equal bytes.
 
 var errWrongSum = errors.New("the rows do not add up to the checksum in their head")
 
@@ -42,7 +43,7 @@ func writeSnapshot(w io.Writer, from reader, h head) (sum uint64, err error) {
 	return sum, err
 }
 
-// Snapshot implements [afloat.StateMachine]. It checks the rows against the checksum in the head, so that no damage
+// Snapshot implements [afloat.StateMachine]. It checks the rows against the group's running checksum, so that no damage
 // spreads to a peer.
 func (m *Machine) Snapshot(at afloat.Point) func(io.Writer) error {
 	from, err := m.view(true)
@@ -66,8 +67,8 @@ func (m *Machine) Snapshot(at afloat.Point) func(io.Writer) error {
 	}
 }
 
-// Checksum returns the function that writes the bytes by which replicas are compared. It writes only the head, whose
-// running checksum stands for the rows.
+// Checksum returns the function that writes the bytes by which replicas are compared. It writes only the group's small
+// [head] record, whose running checksum stands for the rows.
 func (m *Machine) Checksum() func(io.Writer) error {
 	encoded := m.head.appendTo(nil)
 	return func(w io.Writer) error {
@@ -76,8 +77,9 @@ func (m *Machine) Checksum() func(io.Writer) error {
 	}
 }
 
-// Restore implements [afloat.StateMachine]. It deletes the old head first and stores the new head last, so a crash
-// leaves the old state, no state, or the new state.
+// Restore implements [afloat.StateMachine]. Rows count as a state only together with their [head] record. Restore
+// deletes the old record first and stores the new one last, so a crash leaves the old state, no state, or the new
+// state.
 func (m *Machine) Restore(at afloat.Point, from io.Reader) error {
 	m.restoring.Lock()
 	defer m.restoring.Unlock()
@@ -105,7 +107,8 @@ func (m *Machine) Restore(at afloat.Point, from io.Reader) error {
 	return nil
 }
 
-// resume stores the head of the restored rows, and has the machine serve them.
+// resume ends a restore: it stores the [head] record that makes the restored rows valid, and has the machine serve
+// them.
 func (m *Machine) resume(stamp afloat.Stamp) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()

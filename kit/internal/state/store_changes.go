@@ -11,15 +11,15 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// maxLooseBytes is how many bytes may be written to a shelf's loose rows before they are moved into a run. It is
-// generous, because Pebble's cost depends more on the number of rows than on their size.
+// maxLooseBytes is how many bytes of changes one LSM tree may keep in Pebble before they are moved into a sorted file.
+// It is generous, because Pebble's cost depends more on the number of rows than on their size.
 const maxLooseBytes = 8 << 20
 
-// store atomically commits a table's dirty rows and headRows. It also drops the shelves of idempotency keys whose
-// generations are no longer in generations.
+// store atomically commits a table's dirty rows and headRows. It also drops the LSM trees of the idempotency keys that
+// have expired, which are those not in generations.
 //
-// Calls for one group must not overlap. store relies on that: meanwhile nothing else changes the group's loose rows, or
-// adds a run to a shelf that has none.
+// Calls for one group must not overlap. store relies on that: meanwhile nothing else changes the trees' rows in Pebble,
+// or adds a sorted file to a tree that has none.
 func (s stored) store(t *table, headRows []change, generations []generation) error {
 	changes := slices.DeleteFunc(t.flagged(make([]record, 0, len(t.dirty)), t.dirty, dirty), func(c record) bool { return c.is(absent) && c.is(onlyHere) })
 	sortRecords(changes)
@@ -65,7 +65,7 @@ func (s stored) store(t *table, headRows []change, generations []generation) err
 	})
 }
 
-// countOn returns how many of the leading records, which are sorted, belong on the named shelf.
+// countOn returns how many of the leading records, which are sorted, have keys with the prefix name.
 func countOn(name []byte, records []record) int {
 	n, _ := slices.BinarySearchFunc(records, after(name), func(r record, end []byte) int { return bytes.Compare(r.key(), end) })
 	return n
@@ -88,9 +88,9 @@ func (s stored) dropLoose(b *pebble.Batch, on shelf) {
 	}
 }
 
-// shelve stores changes on a shelf (a small LSM tree): as loose rows in the batch if they fit, or else in a new run
-// together with the existing loose rows. It returns the shelf as the batch will leave it, except that its runs include
-// only the new one.
+// shelve stores changes in one LSM tree. If they are few, it adds them to the Pebble batch. Otherwise it writes a new
+// sorted file of them and of the tree's rows in Pebble. It returns the tree as the batch will leave it, except that
+// only the new file is listed.
 func (s stored) shelve(b *pebble.Batch, on shelf, changes []record) (shelf, error) {
 	more := shelf{name: on.name, looseRows: on.looseRows + uint64(len(changes)), looseBytes: on.looseBytes}
 	for i := 0; i < len(changes) && more.looseRows < s.db.maxLoose; i++ {

@@ -21,7 +21,8 @@ type stored struct {
 	group  afloat.GroupID
 	series *series
 	from   pebble.Reader
-	// held is the shelving that a snapshot keeps alive. It is nil when reading the live database.
+	// held is the list of sorted files that a snapshot keeps from being deleted. It is nil when reading the live
+	// database.
 	held *shelving
 }
 
@@ -43,8 +44,8 @@ func (s stored) close() {
 	s.db.release(s.held)
 }
 
-// shelving returns the shelves that match Pebble's contents. Unless s is a snapshot, it blocks the group's commits
-// until the caller calls unlock.
+// shelving returns the list of the group's sorted files that matches Pebble's contents. Unless s is a snapshot, it
+// blocks the group's commits until the caller calls unlock.
 func (s *stored) shelving() *shelving {
 	if s.held != nil {
 		return s.held
@@ -136,7 +137,8 @@ func (p *pebbleRows) Row() (key, value []byte) { return p.it.Key()[numberBytes:]
 func (p *pebbleRows) Err() error { return cmp.Or(p.err, p.it.Error()) }
 
 // open returns an iterator over the rows and deletions from lower on. It may run past upper, but is complete only below
-// upper. The range must either lie within one shelved space, or include none.
+// upper. Values and idempotency keys are stored in LSM trees of their own, so the range must lie within one of those
+// two key spaces, or include neither.
 func (s stored) open(lower, upper []byte) (_ sorted.Rows, closeRows func(), _ error) {
 	held := s.shelving().hold()
 	defer s.unlock()
@@ -169,7 +171,8 @@ func (s stored) scan(lower, upper []byte, visit func(key, value []byte) bool) er
 	return layers{stored: s}.scan(lower, upper, visit)
 }
 
-// head reads the group's stored head and stamp. Both are zero if the group has no state.
+// head reads the group's stored [head] record, and the stamp that names its last applied entry. Both are zero if the
+// group has no state.
 func (s stored) head() (h head, stamp afloat.Stamp, err error) {
 	value, err := s.get(headSpace.key())
 	if value == nil {

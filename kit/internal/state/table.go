@@ -131,8 +131,8 @@ func (t *table) get(key []byte) record {
 	return r
 }
 
-// put stores a value, or nil for an absent row, and sets the given flags. It does not set onlyHere on a record that is
-// already dirty.
+// put stores a value, or nil for an absent row, and sets the given flags. It does not set the flag onlyHere on a record
+// that already has an unwritten change.
 func (t *table) put(key, value []byte, flags byte) {
 	if t.index == nil && t.expected > 0 {
 		t.dirty, t.unordered = make([]place, 0, t.expected), make([]place, 0, t.expected)
@@ -203,7 +203,7 @@ func (t *table) flag(r record, p place, flags byte) {
 	r[0] |= flags
 }
 
-// disorder flags every dirty record as unordered.
+// disorder flags every dirty record as missing from the sorted tree of changes, so that [rows.order] adds it again.
 func (t *table) disorder() {
 	for _, p := range t.dirty {
 		if r := t.at(p); r != nil && r.is(dirty) {

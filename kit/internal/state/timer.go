@@ -12,7 +12,8 @@ import (
 // Never is later than every deadline.
 const Never = math.MaxUint64
 
-// maxDue is how many timers one command or tick fires. It decides what an entry does, so it is part of the format.
+// maxDue is the most timers that fire at one command, or at one entry that only advances the time. Every build must
+// use the same value, or replicas would diverge.
 const maxDue = 256
 
 // queue indexes the timers by their deadlines.

@@ -14,7 +14,8 @@ import (
 // that sent it never becomes a row, so it is mixed in when it is sent. The trail sees only the net effect of a handler.
 // So two builds agree even if one writes its rows in another order, or writes a row twice.
 
-// trace mixes a hash into the trail. For any given hash this is a bijection, so two trails that differ keep differing.
+// trace mixes a hash into h.trail, the running hash of the group's history. For any given hash this is a bijection, so
+// two replicas whose histories differ keep differing.
 func (h *head) trace(hash uint64) {
 	const odd = 0x9e3779b185ebca87
 	h.trail = bits.RotateLeft64(h.trail^hash, 31) * odd

@@ -89,7 +89,8 @@ type Tx struct {
 	err     error
 	// Trace is the trace context of the handler's command or message, or nil: see traceparent.go.
 	Trace []byte
-	// Watch is nil except during a rehearsal.
+	// Watch records the handler's effects while the next application level is tried on a copy of the group. It is nil
+	// in a serving replica.
 	Watch *Watch
 }
 

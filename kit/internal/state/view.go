@@ -79,8 +79,8 @@ type view struct {
 	version uint64
 }
 
-// viewLocked returns a view of the current state. Unless all is set, the view is correct only for the cached spaces.
-// The caller holds m.mu.
+// viewLocked returns a view of the current state. Unless all is set, the view is correct only for the keys for which
+// [isCached] is true. The caller holds m.mu.
 func (m *Machine) viewLocked(all bool) *view {
 	v := &view{layers{m.stored.snapshot(), m.order(all)}, m.head, m, m.version}
 	v.head.generations = slices.Clone(v.head.generations)

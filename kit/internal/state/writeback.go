@@ -22,22 +22,24 @@ const (
 	// A machine starts a write-back once its changes exceed maxDirtyBytes, or its cache lists more than maxDirtyRows
 	// changed rows.
 	maxDirtyBytes, maxDirtyRows = 4 << 20, 1 << 16
-	// A Sync that finds at least lagBytes of changes leaves them to a write-back in the background, and does not wait
-	// for it.
+	// lagBytes is the amount of unwritten changes from which Sync writes them to the database in the background, and
+	// does not wait.
 	lagBytes = 64 << 10
 )
 
 // writeBack is a batch of changes that is being written to the database. Its rows are immutable.
 type writeBack struct {
 	rows table
-	// indexed is how many of rows.dirty have been entered in the table's index: see indexCopies.
+	// indexed is how many of rows.dirty have been entered in the table's hash index so far. [writeBack.indexCopies]
+	// enters the others when they are needed.
 	indexed int
 	// err is set when committed is closed.
 	committed chan struct{}
 	err       error
 	// hurry is signalled when somebody waits for the write-back, which then runs without waiting for its turn.
 	hurry chan struct{}
-	// These say whether [rows.order] has already sorted its rows of the cached spaces, and of the other spaces.
+	// These say whether [rows.order] has already sorted this batch's rows: those for which [isCached] is true, and the
+	// others.
 	orderedCached, orderedOthers bool
 }
 
@@ -56,8 +58,8 @@ type durability struct {
 	// begun.
 	unwritten  bool
 	writeBacks uint64
-	// durable is the stamp of a state that will survive a crash, or zero. No write-back numbered durableNumber or lower
-	// has a later stamp.
+	// durable names the last entry of a state that will survive a crash, or is zero. No write-back numbered
+	// durableNumber or lower includes a later entry.
 	durable       afloat.Stamp
 	durableNumber uint64
 }
@@ -93,8 +95,9 @@ func (m *Machine) mustWriteBack() bool {
 	return m.pending.chunkedBytes+m.cached.dirtyBytes > maxDirtyBytes || len(m.cached.dirty) > maxDirtyRows
 }
 
-// beginWriteBack waits for the previous write-back, and then starts one in the background. That stores the changes, the
-// head and the stamp in one atomic batch, and makes it durable if sync is set.
+// beginWriteBack waits for the previous write-back, and then starts one in the background. It stores the changed rows,
+// the group's counters and the position of the last applied entry in one atomic batch, and makes that durable if sync
+// is set.
 func (m *Machine) beginWriteBack(sync bool) error {
 	if err := m.awaitWriteBack(); err != nil {
 		return err
@@ -168,8 +171,9 @@ func (m *Machine) Sync(at afloat.Point) (afloat.Stamp, error) {
 	return at.Stamp, nil
 }
 
-// writeBackAs writes the state back with the stamp of a point. If there are lagBytes of changes or more, it leaves the
-// write and the sync to the background. It then returns the last durable stamp, and statemachine.ErrLags.
+// writeBackAs writes the state to the database, labelled as the state at the log position at. If there are lagBytes of
+// changes or more, it leaves the write and the sync to the background. It then returns the position of the last durable
+// state, and statemachine.ErrLags.
 func (m *Machine) writeBackAs(at afloat.Point) (durable afloat.Stamp, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
