@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 )
 
-// Before a switch, each pass verifies what was written during the last. With thousands of busy groups one goroutine
-// reads no faster than they are written, so the passes stop shrinking, and the writer is paused for as long as a whole
-// pass. So several goroutines read concurrently. That also speeds up the reading of a long log, which waits mostly for
-// the device.
+// Before a switch of backends, each pass over the groups verifies what was written during the previous pass. With
+// thousands of busy groups one goroutine reads no faster than they are written, so the passes stop shrinking, and the
+// writer is paused for as long as a whole pass. So several goroutines read concurrently. That also speeds up the
+// reading of a long log, which waits mostly for the device.
 const (
 	maxReaders = 4
-	// abreastBytes bounds the reading for each group.
+	// abreastBytes bounds how much of each group is read at a time while several groups are verified concurrently.
 	abreastBytes = 16 << 10
 )
 

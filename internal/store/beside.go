@@ -7,30 +7,33 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A batch's copy (copies.go) is saved concurrently with the log. The cheap way is for the thread that syncs the log to
-// save the copy too: it gives the disk both writes, and then syncs the two files in turn. On many disks the second sync
-// then has almost nothing left to do. Where the second sync is slow, as on a file system that starts no write before it
-// is synced, a second thread saves the copy instead.
+// Each small batch is also saved to a backup file (copies.go), concurrently with the log. The cheap way is for the
+// thread that syncs the log to save the backup too: it gives the disk both writes, and then syncs the two files in
+// turn. On many disks the second sync then has almost nothing left to do. Where the second sync is slow, as on a file
+// system that starts no write before it is synced, a second thread saves the backup instead.
 
 const (
-	// worthAThread is the approximate CPU time that a second thread costs for each batch. The log's thread saves the
-	// copy as long as that delays it by less.
+	// worthAThread is the approximate CPU time that a second thread costs for each batch. The thread that syncs the log
+	// also saves the batch's backup copy, as long as that delays it by less.
 	worthAThread = 100 * time.Microsecond
-	// apartBatches is how many copies the second thread saves before the log's thread tries again. It is large because
-	// a write waits for several hosts, whose slow tries together must stay out of the 99th percentile.
+	// apartBatches is how many backup copies of batches a second thread saves, before the thread that syncs the log
+	// tries again to save them itself. It is large because such a try may be slow, and a write waits for several hosts,
+	// whose slow tries together must stay out of the 99th percentile.
 	apartBatches = 1024
-	// mostPatience is how much delay, beyond worthAThread for each copy, may accumulate before the second thread takes
-	// over.
+	// mostPatience is how much delay the thread that syncs the log may accumulate by also saving each batch's backup
+	// copy, before a second thread takes that over. Only the delay beyond the cost of a second thread (worthAThread)
+	// counts.
 	mostPatience = 4 * time.Millisecond
 )
 
-// sideBySide saves copies concurrently with the log, on one thread or two. Only the writer uses it, except for the
-// field offer.
+// sideBySide saves each batch's backup copy concurrently with the log, on one thread or two. Only the writer uses it,
+// except for the field offer.
 type sideBySide struct {
-	// offer is where the log's next sync finds a copy to save along with it.
+	// offer is where the log's next sync finds a batch's backup copy to save along with the log.
 	offer *copyOffer
-	// patience is how much more the copies may delay the log's thread, out of mostPatience, before a second thread
-	// takes them over. apart is how many more copies that second thread saves before the log's thread tries again.
+	// patience is how much more delay the thread that syncs the log may suffer from saving backup copies of batches,
+	// before a second thread takes them over. apart is how many more copies that second thread saves before the log's
+	// thread tries again.
 	patience time.Duration
 	apart    int
 	// jobs and done are the channels to and from the second thread's goroutine, once that exists.
@@ -38,7 +41,7 @@ type sideBySide struct {
 	done chan error
 }
 
-// copyOffer passes a copy to whichever goroutine syncs the log, and the outcome back.
+// copyOffer passes a batch's backup copy to whichever goroutine syncs the log, and passes the outcome back.
 type copyOffer struct {
 	copies chan disk.Write
 	saved  chan savedCopy
@@ -65,7 +68,7 @@ func (o *copyOffer) saveLog(log disk.Write) error {
 	}
 }
 
-// save saves a copy while it calls log, and fails if either does.
+// save saves a batch's backup copy while it calls log, and fails if either does.
 func (b *sideBySide) save(batchCopy disk.Write, log func() error) error {
 	if b.apart > 0 || !disk.Overlaps(batchCopy.File) {
 		b.apart = max(b.apart-1, 0)

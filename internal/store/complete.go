@@ -17,7 +17,8 @@ import (
 // mirror's own passes check those for the mirror (verify.go). This file checks the authority: for the scrub, for
 // `storage verify`, and before any other copy is deleted.
 
-// verdictTime is how long the result of a check stays valid for a deletion that polls for it.
+// verdictTime is how long a check of the primary backend stays valid as the precondition for deleting another copy of
+// the data.
 const verdictTime = 30 * time.Second
 
 // scope says how much of the authoritative backend a check reads.
@@ -53,11 +54,12 @@ func (c *check) ended() bool {
 	}
 }
 
-// checks is under Store.mu.
+// checks is the state of the store's checks of the primary backend for damage. It is under Store.mu.
 type checks struct {
 	// next is the check that has been requested and has not begun, or nil. All who ask before it begins share it.
 	next *check
-	// clearing is the check that must pass before the store deletes another copy by itself, or nil.
+	// clearing is the check of the primary backend that must pass before the store deletes another copy of the data by
+	// itself, or nil.
 	clearing *check
 	// fault says why a start could not open the backend instance whose id is faulty. It stays until a later check
 	// passes, and the next check is due at retryAt.
@@ -91,7 +93,8 @@ const (
 	readingAll
 )
 
-// rereading is an instance's function from [backend.Rereader], or nil until that is first needed.
+// rereading does one step of verifying the files that a backend reads only when it opens. It comes from
+// [backend.Rereader], and is nil until first needed.
 type rereading func(maxBytes int) (bytes int, done bool, err error)
 
 // rereadSome does one step of verifying the files that only the backend instance's next Open would read. The last step
@@ -118,7 +121,7 @@ func hindersStart(err error) error {
 	return err
 }
 
-// askForCheck returns a check that begins after this call.
+// askForCheck requests a check of the primary backend for damage, and returns one that begins after this call.
 func (s *Store) askForCheck(of scope) *check {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -152,8 +155,8 @@ func (s *Store) awaitCheck(c *check) error {
 	}
 }
 
-// prepareDeletion requests the check that clearDeletion will wait for, unless one is under way or has a recent result.
-// It needs mu.
+// prepareDeletion requests the check of the primary backend that must pass before another copy of the data is deleted,
+// unless one is under way or has a recent result. It needs mu.
 func (s *Store) prepareDeletion() *check {
 	c := s.checks.clearing
 	if c == nil || c.ended() && (c.instance != s.authority.id || s.options.Now() > c.endedAt+verdictTime) {
@@ -209,8 +212,8 @@ func (s *Store) startFault() error {
 	return s.checks.fault
 }
 
-// checkStep does one step of checking the authoritative backend, and reports whether there was one. It has a goroutine
-// to itself, so that a mirror that hangs cannot hold up its own deletion.
+// checkStep does one step of checking the primary backend for damage, and reports whether there was one. It has a
+// goroutine to itself, so that a second backend that hangs cannot hold up the check that its own deletion waits for.
 func (s *Store) checkStep() bool {
 	s.checkMu.Lock()
 	defer s.checkMu.Unlock()

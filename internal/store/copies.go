@@ -31,17 +31,19 @@ import (
 
 const (
 	copyMagic = "AFLOATQ1"
-	// mostCopiedBytes is the largest batch that is copied. Writing that much takes a disk about as long as a sync does.
+	// mostCopiedBytes is the largest batch that is also saved to a backup file. Writing that much takes a disk about as
+	// long as a sync does.
 	mostCopiedBytes = 128 << 10
 	// stateBytes is about the size of a group's state.
 	stateBytes = 256
 )
 
-// batchCopy is the content of one of the two files: a copy of a batch, or a stamp.
+// batchCopy is the content of one of the two backup files: a copy of a batch, or only a stamp, which records that the
+// batch was synced.
 type batchCopy struct {
 	backend.Batch
-	// wayBack is the id of the rollback mirror backend that also syncs this batch, and relies on this file in place of
-	// a stamp of its own. It is 0 if there is none.
+	// wayBack is the id of the backend, kept for a rollback, that also syncs this batch and relies on this file as the
+	// record of that sync. It is 0 if there is none.
 	wayBack uint64
 	// stamp means that the batch was synced before this was written, and that its updates are left out.
 	stamp bool
@@ -69,8 +71,8 @@ func (c *batchCopy) encode(b []byte, authority uint64) []byte {
 	return binary.BigEndian.AppendUint64(b, xxhash.Sum64(b))
 }
 
-// decodeCopy decodes one of the given authority's files. It ignores bytes after the checksum, which are left from an
-// earlier, longer copy.
+// decodeCopy decodes a batch's backup file, which must belong to the backend whose id is authority. It ignores bytes
+// after the checksum, which are left from an earlier, longer copy.
 func decodeCopy(b []byte, authority uint64) (c batchCopy, whole bool) {
 	const bodyAt, sumBytes = 4 + len(copyMagic), 8
 	if len(b) < bodyAt+sumBytes {
@@ -109,7 +111,8 @@ func readUpdate(in *field.Reader) backend.Update {
 	return u
 }
 
-// copyPaths names the two copy files of a backend instance. The first is for even sync numbers.
+// copyPaths names the two files in which a backend's latest batches are backed up in turn. The first is for even batch
+// numbers.
 type copyPaths [2]string
 
 func copyPathsOf(p record.Place, storeDir string) copyPaths {
@@ -126,7 +129,7 @@ func (paths copyPaths) remove(fsys disk.FS) error {
 	return ignoreAbsent(fsys.SyncDir(filepath.Dir(paths[0])))
 }
 
-// removeCopies deletes the copy files of a backend instance that has been deleted.
+// removeCopies deletes the batch backup files of a backend that has been deleted.
 func (s *Store) removeCopies(p record.Place) error {
 	if !s.current().KeepsCopies() {
 		return nil
@@ -134,8 +137,8 @@ func (s *Store) removeCopies(p record.Place) error {
 	return copyPathsOf(p, s.options.Dir).remove(s.fs)
 }
 
-// readCopies returns the intact copies and stamps that an authority has left, oldest first. An unreadable file proves
-// nothing, and is skipped.
+// readCopies returns the intact content of the batch backup files that a primary backend has left, oldest first. An
+// unreadable file proves nothing, and is skipped.
 func (s *Store) readCopies(authority record.Place) (copies lastCopies) {
 	if !s.current().KeepsCopies() {
 		return nil
@@ -150,8 +153,8 @@ func (s *Store) readCopies(authority record.Place) (copies lastCopies) {
 	return copies
 }
 
-// copier writes a backend instance's copy files while that instance is the authoritative backend. Only the writer uses
-// it then.
+// copier backs up each batch of the primary backend in one of two files, so that a damaged last batch can be restored.
+// Only the writer uses it while that backend is the primary.
 type copier struct {
 	fs        disk.FS
 	paths     copyPaths
@@ -164,9 +167,9 @@ type copier struct {
 	beside sideBySide
 }
 
-// open creates the two files, or empties them. Everything that they held must already be synced in the authoritative
-// backend, and counted in STORE. They are emptied so that a copy which a start could not read cannot reappear after its
-// sync number has been given to another batch.
+// open creates the two backup files, or empties them. Everything that they held must already be synced in the primary
+// backend, and counted in the STORE file. They are emptied so that a copy which a start could not read cannot reappear
+// after its number has been given to another batch.
 func (c *copier) open(roomIsShort bool) (err error) {
 	if c.files[1] != nil {
 		return nil
@@ -223,7 +226,7 @@ func (c *copier) save(content batchCopy) error {
 	return c.noteSize(content.Sequence, c.prepare(content).Save())
 }
 
-// stamp records that a batch has been synced by the authoritative backend, and also by the mirror backend with the id
+// stamp records that a batch has been synced by the primary backend, and also by the second backend with the id
 // wayBack, unless that is 0.
 func (c *copier) stamp(sequence, wayBack uint64) error {
 	return c.save(batchCopy{Batch: backend.Batch{Sequence: sequence}, wayBack: wayBack, stamp: true})
@@ -251,8 +254,8 @@ func (c *copier) close() {
 	*c = copier{fs: c.fs, paths: c.paths, authority: c.authority, beside: c.beside}
 }
 
-// discard deletes the copies of a former authority. It must be called before that backend is written as the mirror,
-// since its sync number can then fall below those of the copies.
+// discard deletes the batch backup files of a former primary backend. It must be called before that backend is written
+// as the second one, since its batch number can then fall below those in the files.
 func (c *copier) discard() error {
 	c.close()
 	return c.paths.remove(c.fs)

@@ -11,20 +11,23 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// Once a mirror has caught up, it is attached. The writer then gives each batch to both backends, and syncs only the
-// authority. Meanwhile the batch is read back from the mirror and compared (readback.go), and the watermark records
-// that before anything is acknowledged. So after a crash of the process, the watermark and the mirror's sync number
+// During a migration, a second backend (the mirror) is brought up to date with the primary one. Once it has caught up
+// it is attached: the writer gives each batch to both backends, and syncs only the primary. Meanwhile the batch is read
+// back from the mirror and compared (readback.go). The watermark, a file that outlives the process, records the result
+// before anything is acknowledged. So after a crash of the process, the watermark and the mirror's last batch number
 // show whether the mirror is complete.
 //
 // A mirror that fails, keeps the writer waiting or lacks a snapshot is detached. It catches up as a new mirror does
-// (reconcile.go), and is attached again. The writer does more to keep a rollback mirror attached: see way_back.go.
+// (reconcile.go), and is attached again. The writer does more to keep a mirror attached that a rollback needs: see
+// way_back.go.
 
 const (
-	// mirrorPatience is the longest that the writer waits at a stretch for a mirror backend that no earlier release
-	// needs. For a new mirror that is about to be switched to, the limit is firstPatience. In the long run the writer
-	// spends at most half of its time waiting for either.
+	// mirrorPatience is the longest that the writer waits at a stretch for a write to the second backend, if no earlier
+	// release needs that backend. For a new backend that is about to become the primary, the limit is the shorter
+	// firstPatience. In the long run the writer spends at most half of its time waiting for either.
 	mirrorPatience = 250 * time.Millisecond
-	// unfeltWait is the part of each wait that is too short to count towards those limits.
+	// unfeltWait is the part of each wait for the second backend that is too short to count towards the limit on such
+	// waits.
 	unfeltWait = time.Millisecond
 )
 
@@ -33,37 +36,40 @@ var (
 	errLacksSnapshot = errors.New("it lacks a snapshot")
 )
 
-// attachment is one period during which the writer writes to the mirror backend too.
+// attachment is one period during which the writer gives each batch to the second backend as well as the primary.
 type attachment struct {
 	mirror         *instance
 	pair           uint64 // see record.Record.Pair
 	mayHaveWitness bool
 
-	// credit is how much longer the writer was willing to wait for the mirror backend, as of waitedUntil. It refills
-	// over time, up to patience. Only the writer uses these fields.
+	// credit is how much longer the writer was willing to wait for the second backend, as of waitedUntil. It refills
+	// over time, up to the maximum in patience. Only the writer uses these fields.
 	patience, credit time.Duration
 	waitedUntil      time.Time
 
-	// unsettled counts the unfinished parts of the last batch: the mirror backend's write, and the update of the
-	// ledger. ended says why the writer has detached the mirror. Both are under Store.mu.
+	// unsettled counts the unfinished parts of the last batch: its write to the second backend, and the update of the
+	// in-memory index (ledger.go). ended says why the writer has stopped writing to that backend. Both are under
+	// Store.mu.
 	unsettled int
 	ended     error
-	// leaving says that the mirror backend is about to be reopened, and witnessTried that bearWitness has run. They are
-	// under Store.mu.
+	// leaving says that the second backend is about to be reopened. witnessTried says that the store has tried to
+	// record durably that this backend has every acknowledged write (bearWitness). Both are under Store.mu.
 	leaving, witnessTried bool
 }
 
-// delivery is a batch on its way to an attached mirror.
+// delivery is one batch that is being written to the second backend, alongside its write to the primary.
 type delivery struct {
 	to      *attachment
 	batch   backend.Batch
 	records map[backend.GroupID]extent // as recordsAfter gives them
 	done    chan error
-	// inCopy says that the batch's copy names the mirror backend, which so needs no stamp of its own.
+	// inCopy says that the batch's backup file (copies.go) names the second backend, which therefore need not record by
+	// itself that it has synced the batch.
 	inCopy bool
 }
 
-// wayBack returns the mirror backend's id if the batch's copy should name the mirror, and otherwise 0. d may be nil.
+// wayBack returns the id of the second backend if the batch's backup file (copies.go) should name it, and otherwise 0.
+// d may be nil.
 func (d *delivery) wayBack() uint64 {
 	if d == nil || !d.inCopy {
 		return 0
@@ -71,8 +77,9 @@ func (d *delivery) wayBack() uint64 {
 	return d.to.mirror.id
 }
 
-// planDelivery prepares to give a batch to the mirror, and the caller must then call deliver. It returns nil unless a
-// mirror is attached and can take the batch. beforeCopy says that the batch's copy or stamp has yet to be written.
+// planDelivery prepares to write a batch to the second backend, and the caller must then call deliver. It returns nil
+// unless that backend is receiving each batch, and can take this one. beforeCopy says that the batch's backup file
+// (copies.go) has yet to be written.
 func (s *Store) planDelivery(batch backend.Batch, beforeCopy bool) *delivery {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -84,8 +91,8 @@ func (s *Store) planDelivery(batch backend.Batch, beforeCopy bool) *delivery {
 	return d
 }
 
-// deliver gives the batch to the mirror: on another goroutine if overlap is set, and otherwise before it returns. d may
-// be nil.
+// deliver writes the batch to the second backend: on another goroutine if overlap is set, and otherwise before it
+// returns. d may be nil.
 func (s *Store) deliver(d *delivery, overlap bool) {
 	switch {
 	case d == nil:
@@ -100,8 +107,8 @@ func (s *Store) deliver(d *delivery, overlap bool) {
 	}
 }
 
-// carry makes a delivery, and then waits for further ones. A new goroutine for each batch would have to grow its stack
-// each time.
+// carry writes d's batch to the second backend, and then waits for further batches to write. A new goroutine for each
+// batch would have to grow its stack each time.
 func (s *Store) carry(d *delivery) {
 	for {
 		s.putDelivery(d)
@@ -113,8 +120,8 @@ func (s *Store) carry(d *delivery) {
 	}
 }
 
-// prepareDelivery returns a delivery for the attached mirror. It detaches the mirror backend and returns nil if that is
-// paused, replaced or lacks a snapshot that the batch refers to. It needs mu.
+// prepareDelivery prepares the write of a batch to the second backend. If that backend is paused, was replaced or lacks
+// a snapshot that the batch refers to, it stops the writes to it and returns nil. It needs mu.
 func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 	a, r := s.attached, s.current()
 	if a == nil || r.Paused || r.Pair() != a.pair { // the mirror's own goroutine may be slow to see a command
@@ -155,8 +162,8 @@ func (s *Store) putDelivery(d *delivery) {
 	}
 }
 
-// await waits for the mirror backend to take the batch, and returns the pair that the sync watermark should record as
-// mirrored. An error says why the mirror must be detached. d may be nil.
+// await waits for the second backend to take the batch. It returns the id of the pair of backends that both have the
+// batch, for the caller to record. An error says why writes to the second backend must stop. d may be nil.
 func (d *delivery) await(syncTime time.Duration) (mirrored uint64, err error) {
 	if d != nil {
 		if err = d.outcome(syncTime); err == nil {
@@ -189,8 +196,9 @@ func (d *delivery) outcome(syncTime time.Duration) error {
 	}
 }
 
-// settleDelivery ends a delivery, and detaches the mirror backend if err is set. It reports whether the ledger should
-// count the batch as given to the mirror, which then has it, will have it, or has failed. It needs mu.
+// settleDelivery ends the write of a batch to the second backend, and stops further writes to it if err is set. It
+// reports whether the batch counts as given to that backend, which then has it, will have it, or has failed. It needs
+// mu.
 func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
 	if d == nil {
 		return false
@@ -215,9 +223,9 @@ func (i *instance) syncLazily() error {
 	return nil
 }
 
-// shouldAttach reports whether the mirror backend is detached, and would be complete once it is given what it lacks.
-// The entries that it had when it was opened must have been verified by then, and so must every snapshot that was
-// copied.
+// shouldAttach reports whether the writer should start giving each batch to the second backend, which would be complete
+// once it is given what it lacks. The entries that it had when it was opened must have been verified by then, and so
+// must every snapshot that was copied.
 func (m *mirror) shouldAttach() bool {
 	switch {
 	case m.attachment != nil || m.mustReopen:
@@ -235,8 +243,9 @@ func (m *mirror) shouldAttach() bool {
 	return true
 }
 
-// tryAttach pauses the writer while the mirror backend is given the little that it still lacks, and then attaches it.
-// If the writes keep outrunning a rollback mirror, they wait until it has caught up.
+// tryAttach pauses the writer while the second backend is given the little that it still lacks, and then has the writer
+// give it every batch. If a backend that is needed for a rollback keeps falling behind, the writes wait until it has
+// caught up.
 func (m *mirror) tryAttach() error {
 	m.s.setOutrun(m.attachTries >= patientTries && needsWayBack(m.s.current()))
 	defer m.s.setOutrun(false)
@@ -253,8 +262,8 @@ func (m *mirror) tryAttach() error {
 	return err
 }
 
-// attach copies what is left, and makes the writer write to the mirror backend from its next batch on. h is nil during
-// a start, when there is no writer yet.
+// attach copies what is left, and makes the writer write to the second backend from its next batch on. h is the current
+// pause of the writer. It is nil during a start, when there is no writer yet.
 func (m *mirror) attach(h *hold) error {
 	if m.attachment != nil {
 		return nil
@@ -275,8 +284,8 @@ func (m *mirror) attach(h *hold) error {
 	if err != nil {
 		return err
 	}
-	// Record that the mirror backend is complete in the sync watermark, which survives a crash of the process, before
-	// the status shows it. If the writer's pause (the hold) has already ended, its next batch withdraws that record.
+	// Before the status shows the second backend as complete, record that in the watermark file, which survives a crash
+	// of the process. If the writer's pause has already ended, its next batch withdraws that record.
 	s := m.s
 	if err := s.mark.VouchFor(m.pair(), m.sequence); err != nil {
 		return err
@@ -290,12 +299,13 @@ func (m *mirror) attach(h *hold) error {
 	return nil
 }
 
-// pair identifies the authoritative backend together with the open mirror, which STORE may no longer name.
+// pair returns an id for the primary backend together with the open second backend, which the STORE file may no longer
+// name.
 func (m *mirror) pair() uint64 {
 	return (&record.Record{Authority: m.s.current().Authority, Mirror: m.place}).Pair()
 }
 
-// beginDualWriting attaches the mirror backend, so that the writer gives it each batch. It needs mu.
+// beginDualWriting makes the writer give each batch to the second backend too. It needs mu.
 func (m *mirror) beginDualWriting() {
 	s, r := m.s, m.s.current()
 	a := &attachment{mirror: m.instance, pair: m.pair(), mayHaveWitness: m.mayHaveWitness(), patience: firstPatience}
@@ -307,14 +317,15 @@ func (m *mirror) beginDualWriting() {
 	m.pace(disk.PaceNothing)
 }
 
-// detach makes the writer stop writing to the mirror backend, from its next batch on.
+// detach makes the writer stop writing to the second backend, from its next batch on.
 func (m *mirror) detach() {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
 	m.s.attached, m.s.completePair = nil, 0
 }
 
-// noteDetached updates the mirror backend's own state after it was detached, once its last delivery has finished.
+// noteDetached updates m after the writer has stopped writing to the second backend, and the last such write has
+// finished.
 func (m *mirror) noteDetached(why error) {
 	m.attachment = nil
 	m.pace(disk.PaceWrites)
@@ -335,14 +346,16 @@ func (m *mirror) putOffAttaching() {
 	m.attachTries++
 }
 
-// resume attaches the mirror during a start, before any write, if the mirror held every acknowledged write up to the
-// given sync number. Otherwise a release that crashes soon after each start would leave the mirror incomplete. A start
-// must not hang on a backend or a disk that the operator may have switched away from for that reason. So this applies
-// only to a backend that the release lists first, or before the authority's, and only on a disk that the host needs
-// anyway.
+// resume makes the writer write to the second backend (the mirror) from the store's start on, if the mirror held every
+// acknowledged write up to the given batch number. Otherwise a release that crashes soon after each start would leave
+// the mirror incomplete.
 //
-// It fails only if a rollback mirror lacks the last batch, and the authority cannot read that batch. The batch was not
-// acknowledged, but would be once the host served, and the rollback mirror could then never get it.
+// A start must not hang on a backend or a disk that the operator may have switched away from for that reason. So this
+// applies only to a backend that the release lists first, or before the primary's, and only on a disk that the host
+// needs anyway.
+//
+// It fails only if a mirror that is kept for a rollback lacks the last batch, and the primary cannot read that batch.
+// The batch was not acknowledged, but would be once the host served, and the mirror could then never get it.
 func (m *mirror) resume(sequence, boot uint64) error {
 	s, r := m.s, m.s.current()
 	if !s.isOlder(r.Mirror, r.Authority) || r.Paused || r.Mismatch != "" || r.Mirror.Parent != "" && r.Mirror.Parent != r.Authority.Parent {

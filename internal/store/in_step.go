@@ -23,9 +23,9 @@ import (
 //   - They reveal a mirror whose volume alone was restored. The copy of the last batch reveals that too (mend.go), so
 //     only a store that keeps copies uses the flag.
 
-// witnessFitsRecord reports whether the flag InStep can serve as the witness (the durable record that the mirror has
-// every acknowledged write) of r's mirror. That must be a rollback mirror on the release's first backend, which
-// previews, in a store of format 2 with both backends in its own folder.
+// witnessFitsRecord reports whether the flag InStep in the STORE file can serve as the durable proof that r's second
+// backend has every acknowledged write. That backend must be kept for a rollback, be the release's first, and compare
+// each batch before writing it (Previews). The store must be of format 2, with both backends in its own folder.
 func (s *Store) witnessFitsRecord(r *record.Record) bool {
 	first := s.options.Drivers[0]
 	return r.KeepsCopies() && r.WayBack && r.Mirror.Backend == first.Name && first.Previews && r.Mirror.Parent == "" && r.Authority.Parent == ""
@@ -38,7 +38,8 @@ func (s *Store) recordVouchesFor(mirror backend.Backend) bool {
 	return r.InStep && s.witnessFitsRecord(r) && mirror.Sequence() >= r.Sequence
 }
 
-// setInStep durably sets the flag, unless STORE names another mirror backend by now.
+// setInStep durably records in the STORE file that the given second backend has synced every acknowledged batch, unless
+// STORE names another backend by now.
 func (s *Store) setInStep(mirror record.Place) error {
 	return s.amend(func(r *record.Record) error {
 		if r.InStep || r.Mirror != mirror {
@@ -49,11 +50,11 @@ func (s *Store) setInStep(mirror record.Place) error {
 	})
 }
 
-// endFlagOfSwitch runs before each batch, and clears an InStep flag that a switch has left. A switch sets the flag even
-// where the witness (the durable record that the mirror has every acknowledged write) must be a file, so that a
-// rollback is possible from the first instant. Normally the writer has waited for that file (way_back.go), and the flag
-// was cleared when the file was written. Otherwise it must be cleared now, since it would cover a batch that nobody has
-// read back.
+// endFlagOfSwitch runs before each batch, and clears an InStep flag that a switch of backends has left in the STORE
+// file. The flag says that the former primary has synced every acknowledged batch. A switch sets it even where only the
+// file WITNESS may say that, so that a rollback is possible from the first instant. Normally the writer has waited for
+// that file (way_back.go), and the flag was cleared when the file was written. Otherwise it must be cleared now, since
+// it would cover a batch that nobody has read back.
 func (s *Store) endFlagOfSwitch() error {
 	if r := s.current(); !r.InStep || s.witnessFitsRecord(r) || !s.isServing() {
 		return nil
@@ -61,7 +62,7 @@ func (s *Store) endFlagOfSwitch() error {
 	return s.withRoom(s.clearInStep)
 }
 
-// clearInStep durably clears the flag.
+// clearInStep durably clears the STORE file's claim that the second backend has synced every acknowledged batch.
 func (s *Store) clearInStep() error {
 	if !s.current().InStep {
 		return nil
@@ -76,8 +77,8 @@ func (s *Store) clearInStep() error {
 	return nil
 }
 
-// ForgetWitness removes the witness (the durable record that the mirror has every acknowledged write) of a stopped
-// store whose backends are both in its own folder, as if there had never been space for one. It is for tests.
+// ForgetWitness removes the durable proof that the second backend has every acknowledged write, as if there had never
+// been space for it. The store must be stopped, with both backends in its own folder. It is for tests.
 func ForgetWitness(fsys disk.FS, dir string) error {
 	b, err := disk.ReadFile(fsys, filepath.Join(dir, record.Name))
 	if err != nil {

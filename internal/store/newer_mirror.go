@@ -9,25 +9,26 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// The authoritative backend and the mirror may be on two volumes, and one volume alone may be restored from a backup:
-// the authority's, or that of STORE, to a time when the roles were the other way round. After a reboot no sync
-// watermark shows that. But a mirror is normally at most one batch ahead of the authority, so a mirror that is further
-// ahead proves that the authority has lost acknowledged writes.
+// The primary and the second backend may be on two volumes, and one volume alone may be restored from a backup: the
+// primary's, or that of the STORE file, to a time when the roles were the other way round. After a reboot nothing in
+// memory shows that. But the second backend is normally at most one batch ahead of the primary, so one that is further
+// ahead proves that the primary has lost acknowledged writes.
 
 const (
-	// lookPatience is how long a start waits to see the mirror backend's sync number. A mirror that hangs must not stop
-	// the host.
+	// lookPatience is how long a start waits to read the second backend's last batch number. A second backend that
+	// hangs must not stop the host.
 	lookPatience = 20 * time.Second
-	// unreachable is added to the sync number in STORE so that every later start finds the authoritative backend
-	// behind. It is more batches than a store can save between finding a newer mirror and stopping.
+	// unreachable is added to the batch number in the STORE file, so that every later start finds the primary backend
+	// behind. It is more batches than a store can save between finding that the second backend is newer, and stopping.
 	unreachable = 1 << 32
 )
 
 var errNewerMirror = errors.New("the mirror is newer than the authority, which must have been restored")
 
-// addBackends adds STORE and the authoritative backend's sync number to the evidence, once the authority is open and
-// before it serves. Unless the sync watermark shows the authority to be current, it adds the mirror backend's sync
-// number too. If the mirror is newer, it is at once durably recorded as kept.
+// addBackends adds the STORE record and the primary backend's last batch number to the evidence on whether the disk is
+// an old copy. It runs once the primary is open and before it serves. Unless the watermark file shows the primary to be
+// current, it adds the second backend's number too. If that backend is newer, it is at once durably protected from
+// deletion.
 func (s *Store) addBackends(e *freshness.Evidence) error {
 	r, sequence := s.current(), s.authority.Sequence()
 	e.Record, e.Sequence = r, sequence
@@ -99,9 +100,9 @@ func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 	}
 }
 
-// keepNewerMirror records as kept a mirror backend that may hold the last copy of acknowledged writes. The mirror may
-// also lack some, so its replicas can only ever be restored as stale. The same write gives STORE a sync number that the
-// authoritative backend lacks, so that every later start finds the disk behind.
+// keepNewerMirror protects from deletion a second backend that may hold the last copy of acknowledged writes. It may
+// also lack some, so its replicas can only ever be restored as out of date. The same write gives the STORE file a batch
+// number that the primary lacks, so that every later start finds the disk behind.
 func (s *Store) keepNewerMirror(p record.Place, sequence, authority uint64) error {
 	s.log.Error(errNewerMirror.Error()+"; it is kept, and the replicas are stale", "mirror", p.Dir(s.options.Dir))
 	return s.amend(func(r *record.Record) error {
@@ -128,8 +129,8 @@ func (m *mirror) checkNotNewer() error {
 	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(m.place, mirrored, authority)))
 }
 
-// checkUnseen is like checkNotNewer, before the deletion of a mirror backend that could not be opened since the start.
-// Its volume may have been mounted meanwhile.
+// checkUnseen stops the store if a second backend that is about to be deleted is newer than the primary. It applies to
+// one that could not be opened since the start, whose volume may have been mounted meanwhile.
 func (m *mirror) checkUnseen(dropped record.Place) error {
 	if m.unseen.instance != dropped.Instance {
 		return nil

@@ -19,29 +19,30 @@ const (
 	// turnCostBytes is what a step is charged for each group that it looks at, so that a step is bounded however small
 	// the groups are.
 	turnCostBytes = 2 << 10
-	// The mirror backend is synced after this many bytes or this much time. Small syncs keep the log's own from
-	// queueing behind them.
+	// The second backend is synced after this many bytes or this much time. Its syncs are kept small so that the Raft
+	// log's syncs do not queue behind them.
 	lazySyncBytes = 256 << 10
 	lazySyncTime  = time.Second
-	// verifyInterval is how often new data is verified while no switch is pending. Entries that are compacted sooner
-	// than that never have to be read.
+	// verifyInterval is how often new data in the second backend is verified while no switch to it is pending. Entries
+	// that are compacted sooner than that never have to be read.
 	verifyInterval = 5 * time.Second
 	// The routine verification of the mirror backend goes in steps that are too small to delay a write, trickleInterval
 	// apart. Each step reads trickleBytes, plus trickleFactor times what has been written since the last step.
 	trickleInterval = 10 * time.Millisecond
 	trickleBytes    = 8 << 10
 	trickleFactor   = 4
-	// After a start, verification waits for startRestFactor times surveyGap, which is 20 s for 100,000 groups. Their
-	// elections need the processors more.
+	// startRestFactor scales the delay before the second backend is verified after a start. It multiplies surveyGap,
+	// which grows with the number of groups, and gives 20 s for 100,000 groups. Their elections need the processors
+	// more.
 	startRestFactor = 20
 	// mostTrickleBytes caps what a routine step reads for new writes. Under a heavier load, verification falls behind
 	// instead of competing with the writer for the disk.
 	mostTrickleBytes = 256 << 10
 )
 
-// phase is the part of a pass that is under way. A pass gives each group one
-// turn at being copied and then one at being verified. A turn covers what the
-// group held when it began, so a pass ends however fast the groups are written.
+// phase says whether a pass over all groups is copying them to the second backend or verifying them there. A pass gives
+// each group one turn at being copied and then one at being verified. A turn covers what the group held when it began,
+// so a pass ends however fast the groups are written.
 type phase int
 
 const (
@@ -51,13 +52,13 @@ const (
 	verifying
 )
 
-// session is what is known of a mirror backend while it is in use.
+// session is what is known of the second backend, which holds a copy of the primary, while it is open and in use.
 type session struct {
 	shadows map[backend.GroupID]*shadow
-	// sequence is the authoritative backend's sync number at the time that the shadows' want fields describe.
+	// sequence is the number of the primary backend's last batch, as of when the want fields in shadows were last
+	// updated.
 	sequence uint64
-	// retired are the stored snapshots (blobs) that the second backend, the mirror, will no longer refer to once its
-	// current batch is synced.
+	// retired lists the snapshots that the second backend will no longer refer to once its current batch is synced.
 	retired []backend.BlobID
 	// complete means that the mirror backend was known to hold every acknowledged write when it was opened.
 	complete bool
@@ -69,11 +70,11 @@ type session struct {
 	// finished.
 	attachment                                  *attachment
 	attachedAt, attachAt, witnessAt, shortcutAt time.Duration
-	// attachTries counts the recent failures to attach the mirror backend or to keep it attached. catchUps counts the
-	// passes since the last try.
+	// attachTries counts the recent failures to start or to keep writing each batch to the second backend. catchUps
+	// counts the catch-up passes since the last try.
 	attachTries, catchUps int
 
-	// overstated means that the file VERIFIED may list entries which have been cut since.
+	// overstated means that the file VERIFIED may list log entries which have since been truncated.
 	overstated bool
 
 	batch             []backend.Update // not yet applied
@@ -89,19 +90,20 @@ type session struct {
 	// full is set until a pass has verified everything from scratch. requested says that the operator asked for that
 	// pass, and mustReopen that the mirror backend is to be reopened first.
 	full, requested, mustReopen bool
-	// passedOver says that the full pass has skipped damage in the authoritative backend.
+	// passedOver says that the current full verification has skipped data that is damaged in the primary backend.
 	passedOver bool
-	// rereading is set from a switch until the former authority has been read from the device. cached says that the
-	// mirror backend's files may still be in the page cache.
+	// rereading is set from a switch of backends until the former primary has been read again from the device. cached
+	// says that the second backend's files may still be in the page cache.
 	rereading, cached bool
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
-	// restUntil delays an attached mirror's first pass after a switch back, and after the start of a host with very
-	// many groups.
+	// restUntil delays the first verification of a second backend that already gets every batch. It is set after a
+	// switch back to the old backend, and after the start of a host with very many groups.
 	restUntil  time.Duration
 	approach   approach
 	lastSurvey lastSurvey
-	// rereadBegun is set while routineReread is under way: see rereadIfDue.
+	// rereadBegun is set while routineReread, the periodic check of the files that only a start reads, is under way:
+	// see rereadIfDue.
 	rereadBegun   bool
 	routineReread rereading
 	// diskBytes is the mirror backend's size, which is next measured at measureAt.
@@ -125,8 +127,8 @@ func (m *mirror) startOver(requested bool) {
 	m.enter(copying)
 }
 
-// enter begins a phase, and lists the groups that need it. The mirror backend must be synced before the verifying phase
-// begins.
+// enter begins the copying or the verifying phase of a pass, and lists the groups that need it. The second backend must
+// be synced before the verifying phase begins.
 func (m *mirror) enter(p phase) {
 	m.phase, m.todo, m.goal = p, m.todo[:0], nil
 	m.synced.Ahead.Store(nil)
@@ -143,7 +145,8 @@ func (m *mirror) enter(p phase) {
 	slices.Sort(m.todo)
 }
 
-// work runs one step: it collects the writer's changes, and then continues the pass.
+// work runs one step of keeping the second backend up to date: it collects the writer's changes, and then goes on
+// copying or verifying.
 func (m *mirror) work(pending bool) (effort, error) {
 	did, before := rested, m.sequence
 	written, err := m.follow()
@@ -212,17 +215,17 @@ func (m *mirror) work(pending bool) (effort, error) {
 	} else if moved {
 		did = progress
 	}
-	// The last passes before a switch are not paced. They read only what was just written, so slowing them would let
-	// more be written meanwhile, and save the disk nothing.
+	// The last catch-up passes before a switch of backends are not rate-limited. They read only what was just written,
+	// so slowing them would let more be written meanwhile, and save the disk nothing.
 	if unpaid := m.synced.Ahead.Load().Unpaid(m.spent); unpaid > 0 && !m.approach.close {
 		m.s.budget.Spend(unpaid)
 	}
 	return did, spoiling(err)
 }
 
-// tidy frees some of the mirror's space, and deletes all but a few of its dead snapshots. A mirror that flushes slowly
-// takes few steps, and many snapshots may die between two. If those piled up, the mirror would be given no new
-// snapshots (mirrorKeepsUp), and a switch would always find one missing.
+// tidy frees some of the second backend's space, and deletes all but a few of its obsolete snapshots. A backend that
+// flushes slowly takes few steps, and many snapshots may become obsolete between two. If those piled up, it would be
+// given no new snapshots (mirrorKeepsUp), and a switch to it would always find one missing.
 func (m *mirror) tidy() (more bool, err error) {
 	m.s.mu.Lock()
 	surplus := len(m.garbage) - spareSnapshots/8
@@ -286,8 +289,8 @@ func (m *mirror) advance(pending bool) (bool, error) {
 
 func (m *mirror) stepBytes() int { return cmp.Or(m.s.options.StepBytes, stepBytes) }
 
-// verifyDue reports whether a pass should verify as well as copy. A detached mirror may need that before it can be
-// attached.
+// verifyDue reports whether a pass should verify the second backend as well as copy to it. That may be needed before
+// the writer can start giving it each batch.
 func (m *mirror) verifyDue() bool {
 	now := m.s.options.Now()
 	return m.full || m.rereading || now >= m.verifyAt || m.attachment == nil && now >= m.attachAt
@@ -316,8 +319,8 @@ func (m *mirror) takeTurns(some func(c *shadow, goal extent) (done bool, err err
 	return nil
 }
 
-// yield lets requests have the processor, unless the writer is waiting for the mirror's work. A whole step without
-// yielding would delay requests by milliseconds.
+// yield lets requests have the processor, unless the writer is waiting for this work on the second backend. A whole
+// step without yielding would delay requests by milliseconds.
 func (m *mirror) yield() {
 	m.s.mu.Lock()
 	may := m.s.running && m.s.hold == nil && !m.s.wayBackIsAway()
@@ -327,7 +330,8 @@ func (m *mirror) yield() {
 	}
 }
 
-// endCopying attaches the mirror backend once a pass has had little to copy, and goes on to verify it if that is due.
+// endCopying ends the copying phase of a pass. If there was little to copy, the writer starts to give each batch to the
+// second backend. Verification follows if it is due.
 func (m *mirror) endCopying(pending bool) (bool, error) {
 	if err := m.apply(); err != nil {
 		return true, err
@@ -375,8 +379,9 @@ func (m *mirror) leaveMemory() error {
 	return cmp.Or(err, m.synced.Evict())
 }
 
-// readsShared reports whether to read a snapshot file that both backends share. Such a file needs no comparison, but a
-// requested verification and a switch both claim that the mirror is complete, so they check that it is readable.
+// readsShared reports whether to read a snapshot file that both backends share by a hard link. Such a file needs no
+// comparison. But a requested verification and a switch of backends both claim that the second backend is complete, so
+// they check that the file is readable.
 func (m *mirror) readsShared() bool { return m.requested || m.approach.pending }
 
 // evict drops the mirror backend's files from the page cache. Shared snapshot files stay, unless they are to be read.
@@ -429,8 +434,8 @@ func (m *mirror) endPass(pending bool) (bool, error) {
 	return m.nearSwitch()
 }
 
-// apply writes the pending updates to a detached mirror. The batch has sync number 0, since the mirror backend is not
-// known to be complete up to any batch.
+// apply writes the pending updates to the second backend while it is catching up. The batch has sequence number 0,
+// since that backend is not known to be complete up to any batch.
 func (m *mirror) apply() error {
 	if len(m.batch) == 0 {
 		return nil

@@ -9,14 +9,14 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// shadow is what is known of one group in the mirror backend.
+// shadow tracks how much of one group has been copied to the second backend and verified there.
 type shadow struct {
 	group backend.GroupID
-	// want is what the authoritative backend held when the mirror last looked. have is what the mirror holds, counting
-	// the batch that is not yet applied.
+	// want is what the primary backend held when the writer's changes were last collected. have is what the second
+	// backend holds, counting the batch that is not yet applied.
 	want, have extent
-	// intact and erased accumulate the ledger's fields of the same names (see change), until mend has applied those
-	// changes to the mirror backend.
+	// intact is the last index that no truncation in the primary has touched, and erased says that the primary has
+	// erased the group. Both accumulate (see change) until mend has applied those changes to the second backend.
 	intact uint64
 	erased bool
 	// unrelated is set for a group that the mirror backend had when it was opened, until relate has found how much of
@@ -28,18 +28,18 @@ type shadow struct {
 	// checked is the index up to which entries were read from the device and found equal. checkedTerm is that entry's
 	// term, or 0.
 	checked, checkedTerm uint64
-	// onceChecked is the highest value that checked had before forgetVerified reset it.
+	// onceChecked is the highest index that had been verified before forgetVerified discarded the results.
 	onceChecked uint64
-	// sums has the checksums of the verified entries after the snapshot. A checksum is dropped when a cut or a snapshot
-	// falls inside its range.
+	// sums has the checksums of the verified entries after the snapshot. A checksum is dropped when a truncation or a
+	// snapshot falls inside its range.
 	sums digests
-	// doubted is the value that checked had when the pending switch was requested. reread is the index up to which
-	// those entries have been read again since.
+	// doubted is the last index that had been verified when the pending switch of backends was requested. Those entries
+	// must be read again, and reread is the index up to which they have been.
 	doubted, reread uint64
 	// synced is how much of the log was on the device when this pass began to verify.
 	synced uint64
-	// askFrom is set after the replica has ignored a request to compact its log. It is not asked again on behalf of a
-	// rollback mirror backend until it has a snapshot at that index or later.
+	// askFrom is set after the replica has ignored a request to compact its log. It is not asked again, for the sake of
+	// a backend that is kept for a rollback, until it has a snapshot at that index or later.
 	askFrom uint64
 	// digests has the checksums of the ranges that the copy read from the authoritative backend, so that verification
 	// need not read them again.
@@ -47,12 +47,12 @@ type shadow struct {
 	blob    shadowBlob
 }
 
-// shadowBlob is how much of the snapshot that want names is copied and verified.
+// shadowBlob is how much of a group's current snapshot has been copied to the second backend and verified.
 type shadowBlob struct {
 	id              backend.BlobID
 	chunks, checked int
 	sum             hash.Hash // of the checked chunks
-	// copied counts the chunks that this session's copy has read from the authoritative backend.
+	// copied counts the chunks that have been read from the primary backend since the second backend was opened.
 	copied int
 	// linked means that both backends are known to have the same file.
 	linked bool
@@ -65,7 +65,7 @@ func (c *shadow) wantChunks() int {
 	return c.want.state.Snapshot.Chunks()
 }
 
-// awaitsSnapshot reports whether the mirror backend lacks some of the snapshot that want names.
+// awaitsSnapshot reports whether the second backend lacks some of the primary's current snapshot of the group.
 func (c *shadow) awaitsSnapshot() bool { return c.blob.chunks < c.wantChunks() }
 
 func (c *shadow) dirty() bool { return c.unrelated || c.have != c.want || c.awaitsSnapshot() }
@@ -126,8 +126,9 @@ func (m *mirror) shadow(g backend.GroupID) *shadow {
 	return c
 }
 
-// follow updates the shadows with the writer's changes since the last call, and returns the size of the new entries. It
-// returns errMoved, and collects nothing, while a batch may still be on its way to a mirror that has been detached.
+// follow updates each group's copy progress with the writer's changes since the last call, and returns the size of the
+// new entries. It returns errMoved, and collects nothing, while a batch that the writer has stopped waiting for may
+// still reach the second backend.
 func (m *mirror) follow() (bytes int, err error) {
 	type changed struct {
 		group backend.GroupID
@@ -185,13 +186,13 @@ func (m *mirror) followGroup(c *shadow, a *account) error {
 	return nil
 }
 
-// mend queues the update that gives the mirror the authority's state for a group, and cuts the mirror's log back to a
-// prefix of the authority's. The update also appends those of the given entries that come next. Every change to a
-// detached mirror's log goes through here.
+// mend queues the update that gives the second backend the primary's state for a group, and truncates the second
+// backend's log to a prefix of the primary's. The update also appends those of the given entries that come next. Every
+// change to the log of a backend that is catching up goes through here.
 //
-// The mirror must already have the state's snapshot. Until it does, it keeps the group as it was, with the old
-// snapshot. So each of the mirror's records refers to a complete snapshot, and has a prefix of the log that it
-// describes. It is therefore a valid, if older, replica, once staleUpTo has trimmed the description.
+// The backend must already have the state's snapshot. Until it does, it keeps the group as it was, with the old
+// snapshot. So each of its records refers to a complete snapshot, and has a prefix of the log that it describes. It is
+// therefore a valid, if older, replica, once staleUpTo has trimmed the description.
 func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 	u, before := backend.Update{Group: c.group}, c.have
 	if before.state != nil {
@@ -218,8 +219,8 @@ func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 	}
 }
 
-// noteMended updates a shadow (what is known of one group in the mirror) after the mirror backend was given the
-// authoritative backend's state, by a change that left its entries up to index kept as they were.
+// noteMended updates a group's copy progress after the second backend was given the primary's state, by a change that
+// left its entries up to index kept as they were.
 func (m *mirror) noteMended(c *shadow, kept uint64) {
 	m.overstated = m.overstated || kept < c.checked
 	c.keepUpTo(kept)
@@ -239,13 +240,14 @@ func (m *mirror) retire(id backend.BlobID) {
 	}
 }
 
-// continues reports whether cutting and appending can turn the replica whose
-// state is have into the one whose state is want.
+// continues reports whether truncating and appending can turn the replica whose state is have into the one whose state
+// is want.
 func continues(have, want *backend.State) bool {
 	return want != nil && have.Incarnation == want.Incarnation && have.Kind == want.Kind && have.Since == want.Since && have.Base.Index <= want.Base.Index
 }
 
-// copySome copies a piece of what the mirror backend lacks of goal.
+// copySome copies the next piece of a group to the second backend, and reports whether that backend now has all of
+// goal.
 func (m *mirror) copySome(c *shadow, goal extent) (done bool, err error) {
 	switch {
 	case c.awaitsSnapshot() && c.want.blob() != goal.blob(), m.s.awaitsCompaction(c.group):
@@ -373,7 +375,7 @@ func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
 	return false, nil
 }
 
-// noteBlobs records, for each group, the stored snapshots (blobs) that were found in the mirror backend.
+// noteBlobs records, for each group, how much of its snapshot was found in the second backend.
 func (m *mirror) noteBlobs(found []backend.Blob) {
 	for _, b := range found {
 		if c := m.shadows[b.Group]; c != nil && c.blob.id == b.BlobID {
@@ -411,7 +413,8 @@ func (m *mirror) copyChunk(c *shadow) error {
 	return nil
 }
 
-// readAuthority is readUnmoved, counted towards the step and the pass.
+// readAuthority reads entries from the primary backend with readUnmoved, and counts them towards the size of the
+// current step and pass.
 func (m *mirror) readAuthority(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := m.readUnmoved(g, first, last, maxBytes)
 	m.noteRead(len(entries), entryBytes(entries))
@@ -425,9 +428,9 @@ func (m *mirror) noteRead(entries, bytes int) {
 	m.entrySum += int64(bytes)
 }
 
-// readUnmoved reads entries that the authoritative backend held at the last follow, and returns errMoved if they may
-// have been replaced since. If it returned the replacements, the mirror backend could begin with one log and end with
-// another, and comparing terms after a crash would not reveal that.
+// readUnmoved reads entries that the primary backend held when its changes were last collected (follow), and returns
+// errMoved if they may have been replaced since. If it returned the replacements, the second backend could begin with
+// one log and end with another, and comparing terms after a crash would not reveal that.
 func (m *mirror) readUnmoved(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := m.s.authority.Entries(g, first, last, max(maxBytes, 1))
 	switch {

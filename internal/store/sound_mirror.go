@@ -8,12 +8,12 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A rollback mirror exists for cases such as a damaged new backend. So where the authority cannot read something that
-// the rollback mirror has, verification goes on without the authority's copy. The damage stays listed, for its replica
-// to repair (damage.go).
+// The old backend is kept after a switch for cases such as a damaged new backend. So where the new one cannot read
+// something that the old one has, verification goes on without the new one's copy. The damage stays listed, for its
+// replica to repair (damage.go).
 
-// passesOver reports whether err may be skipped, because it is damage in the authoritative backend and the mirror
-// backend is a rollback mirror. If so, it sets m.passedOver.
+// passesOver reports whether verification may skip err, because it is damage in the primary backend and the backend
+// being verified is the one kept for a rollback. If so, it sets m.passedOver.
 func (m *mirror) passesOver(err error) bool {
 	_, damage := errors.AsType[suspected](err)
 	if damage = damage && m.s.current().WayBack; damage {
@@ -22,11 +22,11 @@ func (m *mirror) passesOver(err error) bool {
 	return damage
 }
 
-// standsInUpTo returns the index up to which the mirror backend's entries from first on may be trusted without the
-// authoritative backend's. Those that an earlier pass has verified from the device always may. The others are a last
-// resort, for when the authority has confirmed damage, and need a hash (given.go) or a read-back that came from the
-// mirror's files. Confirmed damage in any group is enough, or a failing disk would hold the host up for lastingTime in
-// each group.
+// standsInUpTo returns the index up to which the second backend's entries from first on may be trusted without
+// comparing them with the primary's. Those that an earlier pass has verified from the device always may. The others are
+// a last resort, for when the primary has confirmed damage, and need a hash (given.go) or an earlier comparison that
+// read from the second backend's files. Confirmed damage in any group is enough, or a failing disk would hold the host
+// up while each group's damage was confirmed (lastingTime).
 func (m *mirror) standsInUpTo(c *shadow, first uint64) uint64 {
 	if slices.ContainsFunc(m.s.Damage(), func(d Damage) bool { return d.Blob == 0 }) {
 		m.writing.Lock()
@@ -53,10 +53,10 @@ func (m *mirror) readStandIn(g backend.GroupID, first, last uint64, maxBytes int
 	return entries, err
 }
 
-// wasReadBack reports whether everything in a newly opened rollback mirror backend has been compared, though it may
-// lack later writes. Only an attached mirror has a sync number. All that it had was compared before it was attached,
-// and so was each batch before it was given the next. That leaves the last batch, which must match its note, or needs
-// no note if it was previewed.
+// wasReadBack reports whether everything in a newly opened backend that is kept for a rollback has been compared with
+// the primary, though it may lack later writes. Such a backend has a batch number only if the writer was giving it
+// every batch. All that it had was compared before that began, and so was each batch before it was given the next. That
+// leaves the last batch, which must match its recorded hash, unless the backend compares each batch before writing it.
 func (s *Store) wasReadBack(mirror *instance) bool {
 	noted, same := s.compareWithNoteBeside(s.current().Authority, mirror)
 	return s.current().WayBack && mirror.Sequence() != 0 && (same || !noted && mirror.previews())

@@ -12,66 +12,69 @@ import (
 )
 
 const (
-	// A hold of the writer times out after firstPatience, and in later tries after up to lastPatience. A few times this
-	// disk's ordinary sync time is added to both.
+	// Writes are paused while the store switches backends. The pause times out after firstPatience, and in later tries
+	// after up to lastPatience. A few times this disk's ordinary sync time is added to both.
 	firstPatience = 25 * time.Millisecond
 	lastPatience  = 200 * time.Millisecond
 	patientTries  = 3 // the number of tries after which the timeout has reached lastPatience
-	// But a switch must eventually succeed, even where its last step always takes longer, as on a starved processor. So
-	// the timeout of a switch's holds goes on growing, up to utmostPatience. The host first gives up its leaderships,
-	// so that few writes wait for it.
+	// utmostPatience is the longest timeout of the pause in writes for a switch of backends. The timeout keeps growing
+	// up to it because a switch must eventually succeed, even where its last step is always slow, as on a starved
+	// processor. The host first gives up its leaderships, so that few writes wait.
 	utmostPatience = 1600 * time.Millisecond
-	// A switch that timed out is tried again after a wait that doubles from firstSwitchRetry to lastSwitchRetry.
+	// A switch of backends that timed out is tried again after a wait that doubles from firstSwitchRetry to
+	// lastSwitchRetry.
 	firstSwitchRetry = 250 * time.Millisecond
 	lastSwitchRetry  = 8 * time.Second
 
-	// A switch is tried after a pass that read no more than nearBytes, or else after nearRounds passes, since under a
-	// heavy load the passes may get no smaller.
+	// The new backend catches up in repeated passes over all groups. The switch to it is tried after a pass that read
+	// no more than nearBytes, or else after nearRounds passes, since under a heavy load the passes may get no smaller.
 	nearBytes  = 256 << 10
 	nearRounds = 8
 
-	// closeBytes is the largest backlog with which a switch counts as close (approach.close).
+	// closeBytes is the most that may be left to copy and verify for a switch of backends to count as imminent.
 	closeBytes = 16 << 20
 
-	// A switch back is usually followed by a drain, and by a restart on a release that lacks the other backend.
-	// Flushing and verifying that backend meanwhile would only slow the drain, so the verification waits for
-	// restAfterGoingBack.
+	// restAfterGoingBack delays the verification of the new backend after a switch back to the old one. Such a switch
+	// is usually followed by moving the leaderships away, and by a restart on a release that lacks the new backend.
+	// Flushing and verifying it meanwhile would only slow that down.
 	restAfterGoingBack = 2 * time.Second
 )
 
-// approach is the state of one pending switch.
+// approach is the progress towards one requested switch of backends.
 type approach struct {
 	pending bool
-	// rounds counts the passes since the mirror backend was first verified in full.
+	// rounds counts the catch-up passes over all groups since the target backend was first verified in full.
 	rounds int
 	// close says that only recent writes are left to copy and verify.
 	close bool
 	tries int
 	tryAt time.Duration
-	// reread verifies the files that the mirror's next Open would read, and rereadBytes is how much it has read.
+	// reread verifies the files that the target backend's next Open would read, and rereadBytes is how much it has
+	// read.
 	reread      rereading
 	rereadBytes int64
 }
 
-// patience returns the timeout of the switch's next hold.
+// patience returns how long the next attempt to switch backends may pause the writes.
 func (a *approach) patience() time.Duration { return doubled(firstPatience, utmostPatience, a.tries) }
 
-// hold pauses the writer: it starts no batch while Store.hold is set. A hold is under Store.mu.
-//
-// It is the writer that ends a hold which lasts too long, by setting Store.hold to nil. So the timeout does not depend
-// on the mirror ever returning from a call.
+// hold is a pause of the writer, which starts no batch while Store.hold is set. It is under Store.mu. The writer itself
+// ends a pause that lasts too long, by setting Store.hold to nil. So the timeout does not depend on the second backend
+// ever returning from a call.
 type hold struct {
 	patience, began time.Duration
-	// replacing is the old record, from the moment that the switch is decided. After that the hold cannot time out.
+	// replacing is the old content of the STORE file, from the moment that the switch of backends is decided. After
+	// that the writer's pause cannot time out.
 	replacing *record.Record
 	ended     chan struct{}
-	// steps counts the mirror's steps during the hold, by which the writer sees progress.
+	// steps counts the steps of work on the second backend during the pause, so that the waiting writer can see
+	// progress.
 	steps int
 }
 
 var errGaveUp = errors.New("the writer would wait no longer")
 
-// awaitSwitch makes the writer wait until the current hold has ended or timed out. It needs mu.
+// awaitSwitch makes the writer wait until the current pause of writes (Store.hold) has ended or timed out. It needs mu.
 func (s *Store) awaitSwitch() {
 	h := s.hold
 	if h == nil {
@@ -91,7 +94,7 @@ func (s *Store) awaitSwitch() {
 	s.hold = nil
 }
 
-// intend notes whether a switch to the mirror backend is pending. A newly requested switch must verify the mirror
+// intend notes whether a switch to the second backend is pending. A newly requested switch must verify that backend
 // afresh, so all of its data is marked to be read again (reread.go). A backend that may answer reads from its memory is
 // reopened for that.
 func (m *mirror) intend(pending bool) {
@@ -124,8 +127,8 @@ func (m *mirror) maySwitch() bool {
 	return s.mirrorHasUnsavedSnapshots() && s.asked.verifies == m.asked.verifies && s.options.Now() >= m.approach.tryAt
 }
 
-// nearSwitch ends a pass while a switch is pending, and tries the switch if little is left. It reports whether the next
-// pass should follow at once.
+// nearSwitch ends a catch-up pass over all groups while a switch of backends is pending, and tries the switch if little
+// is left to copy. It reports whether the next pass should follow at once.
 func (m *mirror) nearSwitch() (bool, error) {
 	a, left := &m.approach, m.survey()
 	a.rounds++
@@ -158,8 +161,7 @@ func (m *mirror) nearSwitch() (bool, error) {
 	return true, err
 }
 
-// trySwitch pauses the writer, proves the mirror backend equal to the authoritative backend, and makes it the
-// authority.
+// trySwitch pauses the writer, verifies that the second backend equals the primary, and makes it the primary.
 func (m *mirror) trySwitch() error {
 	candidate := m.instance
 	err := m.whileHeld(m.approach.patience(), func(h *hold) error {
@@ -184,8 +186,8 @@ func (m *mirror) trySwitch() error {
 	return err
 }
 
-// stampForSwitch makes the next authority record that its last batch is synced (Attest), since the copy files stay with
-// the former authority.
+// stampForSwitch makes the backend that is about to become the primary record that its last batch is synced (Attest).
+// The backup files that otherwise show this (copies.go) stay with the former primary.
 func (m *mirror) stampForSwitch() error {
 	if !m.s.current().KeepsCopies() {
 		return nil
@@ -198,8 +200,8 @@ func (m *mirror) stampForSwitch() error {
 	return spoiling(m.Attest())
 }
 
-// whileHeld pauses the store's writer for about patience at most, and calls do once m's record of each group (its
-// shadow) reflects all that the writer has synced.
+// whileHeld pauses the store's writer, with patience as the approximate timeout. It calls do once m's record of each
+// group reflects all that the writer has synced.
 func (m *mirror) whileHeld(patience time.Duration, do func(*hold) error) error {
 	s := m.s
 	if err := m.sync(); err != nil { // so that little is left to sync under the hold
@@ -248,7 +250,8 @@ func (s *Store) holds(h *hold) bool {
 	return s.hold == h
 }
 
-// goesOn reports whether h is still in force, and tells the writer that the mirror backend is making progress.
+// goesOn reports whether the writer's pause h is still in force, and tells the writer that the second backend is making
+// progress.
 func (s *Store) goesOn(h *hold) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -256,7 +259,8 @@ func (s *Store) goesOn(h *hold) bool {
 	return s.hold == h
 }
 
-// finishPhase runs a whole phase during a hold, or with a nil h during a start. It leaves its last batch unapplied.
+// finishPhase copies or verifies, as p says, all that is left of every group. It runs during the writer's pause h, or
+// with a nil h during a start. It leaves its last batch unapplied.
 func (m *mirror) finishPhase(h *hold, p phase, some func(*shadow, extent) (bool, error)) error {
 	for m.enter(p); len(m.todo) > 0; {
 		if err := m.apply(); err != nil {
@@ -309,8 +313,8 @@ func (m *mirror) proveEqual(h *hold) error {
 	return compareRecords(ours, theirs)
 }
 
-// decide replaces STORE with a record in which the roles are swapped, unless the hold has timed out or an operator's
-// command has intervened. It reports whether it has.
+// decide rewrites the STORE file so that the second backend becomes the primary, unless the writer's pause h has timed
+// out or an operator's command has intervened. It reports whether it has.
 func (m *mirror) decide(h *hold) (bool, error) {
 	s, checksum := m.s, m.checksum()
 	s.recordMu.Lock()
@@ -344,9 +348,9 @@ func (m *mirror) decide(h *hold) (bool, error) {
 	return true, nil
 }
 
-// swap exchanges the roles in memory. The two backends are equal, so the rollback mirror is complete from the start.
-// But the comparison read the former authority from its caches, so that backend is verified again from the device,
-// against the known checksums.
+// swap exchanges the roles of the primary and the second backend in memory. The two are equal, so the former primary,
+// which is kept for a rollback, is complete from the start. But the comparison read it from its caches, so it is
+// verified again from the device, against the known checksums.
 func (m *mirror) swap(held time.Duration) {
 	s := m.s
 	m.approach, m.measureAt = approach{}, 0

@@ -14,7 +14,7 @@ const (
 	// unproved is for the batches of a start or an offline tool, which acknowledge nothing.
 	unproved proof = iota
 	// byBackendsStamp means that each backend records, with a second sync, that the batch was synced (Attest). A store
-	// of format 1 has no other way.
+	// of on-disk format 1 has no other way.
 	byBackendsStamp
 	// byCopy means that a copy of the batch is synced concurrently with the logs: see copies.go.
 	byCopy
@@ -26,8 +26,8 @@ const (
 // syncOrder is the plan for saving one batch: which writes and syncs wait for which.
 type syncOrder struct {
 	proof proof
-	// mirrorAtOnce means that an attached mirror gets the batch concurrently with the authoritative backend, and not
-	// after the authority's sync.
+	// mirrorAtOnce means that the second backend gets the batch concurrently with the primary, and not after the
+	// primary's sync.
 	mirrorAtOnce bool
 	// overlap is set if the store runs its own goroutines, so that the writes can be concurrent.
 	overlap bool
@@ -47,10 +47,12 @@ func (s *Store) orderSyncs(authority *instance, batch backend.Batch, bytes int) 
 	default:
 		order.proof = byStampInCopy
 	}
-	// After a crash, a start must undo a batch that only the mirror backend has. It undoes appends with a cut, but to
-	// undo a compaction it must copy the group's log again. So the mirror normally gets anything but appends after the
-	// authoritative backend's sync. When the batch has a copy, few power losses leave the mirror ahead, so a rollback
-	// mirror then gets new states at once too. That saves a sync for each vote and snapshot.
+	// After a crash, a start must undo a batch that only the second backend has. It undoes appends by truncation, but
+	// to undo a compaction it must copy the group's log again. So the second backend normally gets anything but appends
+	// after the primary's sync.
+	//
+	// When the batch is also saved to a backup file, few power losses leave the second backend ahead. A backend that is
+	// kept for a rollback then gets new states at once too, which saves a sync for each vote and snapshot.
 	mustFollow := changesRecord
 	if order.proof == byCopy && s.attached != nil && s.witness.syncing.Load() == s.attached.mirror {
 		mustFollow = rewritesLog
@@ -62,8 +64,8 @@ func (s *Store) orderSyncs(authority *instance, batch backend.Batch, bytes int) 
 	return order
 }
 
-// syncBatch makes a batch durable in the authoritative backend, and starts to give it to an attached mirror. It returns
-// how long the authority's log took.
+// syncBatch makes a batch durable in the primary backend, and starts to write it to the second backend, if that gets
+// every batch. It returns how long the primary's log took.
 func (s *Store) syncBatch(authority *instance, batch backend.Batch, order syncOrder) (toMirror *delivery, took time.Duration, err error) {
 	usesCopier := order.proof == byCopy || order.proof == byStampInCopy
 	if usesCopier {

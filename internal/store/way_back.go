@@ -8,50 +8,50 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// The old release cannot read a write that only the new backend has. So while the rollback mirror (the way back) has
-// every acknowledged write, the writer keeps it that way: it waits for the mirror to take each batch (dual.go), gives
-// it any snapshot that it lacks, and begins no batch while the mirror is being opened. The host then runs at the pace
-// of the slower backend.
+// The old release cannot read a write that only the new backend has. So after a switch the old backend is kept for a
+// rollback (the identifiers call it the way back). While it has every acknowledged write, the writer keeps it that way:
+// it waits for the old backend to take each batch (dual.go), gives it any snapshot that it lacks, and begins no batch
+// while it is being opened. The host then runs at the pace of the slower backend.
 //
-// Only a fault or the operator ends that: the mirror fails, differs, runs out of space, hangs or is paused. None of
-// those may stop the authority, since one cause can strike the mirrors of all hosts at once.
+// Only a fault or the operator ends that: the old backend fails, differs, runs out of space, hangs or is paused. None
+// of those may stop the new backend, since one cause can strike the old backends of all hosts at once.
 
 const (
-	// hangPatience is how long the writer waits for a rollback mirror backend that makes no progress, before it treats
-	// the mirror as hung. The wait must cost less than an election, since the host's groups may have no replica to
-	// spare.
+	// hangPatience is how long the writer waits for the backend that is kept for a rollback, if that makes no progress,
+	// before it treats the backend as hung. The wait must cost less than an election, since the host's groups may have
+	// no replica to spare.
 	hangPatience = 500 * time.Millisecond
-	// Load slows both backends. So for each batch the rollback mirror also gets loadSyncs times as long as the
-	// authority took.
+	// Load slows both backends. So for each batch, the timeout of the backend that is kept for a rollback is extended
+	// by loadSyncs times as long as the primary took.
 	loadSyncs = 6
-	// oldestBackend is the backend that all releases have, so a store on it needs no rollback mirror.
+	// oldestBackend is the backend that all releases have, so a store on it needs no second backend for a rollback.
 	oldestBackend = "flat"
 )
 
 func (s *Store) hangPatience() time.Duration { return cmp.Or(s.options.hangPatience, hangPatience) }
 
-// needsWayBack reports whether an earlier release may be able to read the mirror backend, and not the authoritative
-// backend.
+// needsWayBack reports whether a rollback needs the second backend: an earlier release may be able to read it, and not
+// the primary.
 func needsWayBack(r *record.Record) bool {
 	return r.WayBack && r.Mirror.Exists() && r.Authority.Backend != oldestBackend
 }
 
-// keepsWayBack reports whether the next batch must reach the rollback mirror backend before it is acknowledged. It is
-// false without Run, since nothing else could make progress while the writer waited. It needs mu.
+// keepsWayBack reports whether the next batch must reach the backend that is kept for a rollback before it is
+// acknowledged. It is false without Run, since nothing else could make progress while the writer waited. It needs mu.
 func (s *Store) keepsWayBack() bool {
 	r := s.current()
 	return s.running && s.err == nil && s.completePair == r.Pair() && needsWayBack(r) && !r.Paused && r.Mismatch == ""
 }
 
-// wayBackIsAway reports whether the next batch must reach the rollback mirror backend, and that mirror cannot take it
-// yet. It needs mu.
+// wayBackIsAway reports whether the next batch must reach the backend that is kept for a rollback, and that backend
+// cannot take it yet. It needs mu.
 func (s *Store) wayBackIsAway() bool {
 	a := s.attached
 	return s.keepsWayBack() && !s.closing && (a == nil || a.leaving || !a.witnessTried && s.lacksWitness())
 }
 
-// awaitMirror makes the writer wait, before a batch, for the rollback mirror backend to be ready and for any hold to
-// end. It needs mu.
+// awaitMirror makes the writer wait, before a batch, until the backend that is kept for a rollback is ready and any
+// pause of writes has ended. It needs mu.
 func (s *Store) awaitMirror() {
 	for again := true; again; again = s.wayBackIsAway() {
 		s.awaitWayBack()
@@ -59,8 +59,8 @@ func (s *Store) awaitMirror() {
 	}
 }
 
-// awaitWayBack waits until the rollback mirror backend can take a batch. After hangPatience it gives up, and the mirror
-// no longer counts as complete. It needs mu, and releases it meanwhile.
+// awaitWayBack waits until the backend that is kept for a rollback can take a batch. After hangPatience it gives up,
+// and that backend no longer counts as complete. It needs mu, and releases it meanwhile.
 func (s *Store) awaitWayBack() {
 	if !s.wayBackIsAway() {
 		return
@@ -87,8 +87,8 @@ type watch struct {
 
 func newWatch(limit time.Duration) watch { return watch{time.Tick(tick), limit} }
 
-// awaitWayBack returns the outcome of a delivery to the rollback mirror backend, or errSlow if that mirror hangs or has
-// no space.
+// awaitWayBack returns the outcome of writing a batch to the backend that is kept for a rollback, or errSlow if that
+// backend hangs or has no space.
 func (d *delivery) awaitWayBack(syncTime time.Duration) error {
 	s := d.to.mirror.store
 	for wait := newWatch(s.hangPatience() + loadSyncs*syncTime); wait.left > 0; wait.left -= tick {
@@ -113,8 +113,8 @@ func (s *Store) setOutrun(outrun bool) {
 	s.wayBackOutrun = outrun
 }
 
-// awaitCatchingUp keeps the writer paused in a hold for as long as the mirror backend makes progress. It needs mu, and
-// releases it meanwhile.
+// awaitCatchingUp extends the writer's pause h for as long as the second backend makes progress in catching up. It
+// needs mu, and releases it meanwhile.
 func (s *Store) awaitCatchingUp(h *hold) {
 	for wait, steps := newWatch(s.hangPatience()), h.steps; s.hold == h && wait.left > 0 && !s.closing && !s.mirrorLacksRoom() && !s.current().Paused; {
 		s.mu.Unlock()
@@ -129,9 +129,9 @@ func (s *Store) awaitCatchingUp(h *hold) {
 	}
 }
 
-// supplyWayBack gives the rollback mirror backend the snapshots that a batch refers to, if it missed them when they
-// were finished. It does nothing for a mirror on another disk, since that copy would take too long. It needs mu, and
-// releases it meanwhile.
+// supplyWayBack gives the backend that is kept for a rollback the snapshots that a batch refers to, if it missed them
+// when they were finished. It does nothing for a backend on another disk, since that copy would take too long. It needs
+// mu, and releases it meanwhile.
 func (s *Store) supplyWayBack(updates []backend.Update) {
 	if s.current().LiesApart() {
 		return
@@ -148,8 +148,8 @@ func (s *Store) supplyWayBack(updates []backend.Update) {
 	}
 }
 
-// detachToReopen detaches the mirror backend so that it can be reopened. A rollback mirror first gets the batch in
-// flight, and the next batch waits until it is attached again.
+// detachToReopen stops the writes to the second backend so that it can be reopened. If a rollback needs that backend,
+// it first gets the batch in flight, and the next batch waits until it takes writes again.
 func (m *mirror) detachToReopen() {
 	s := m.s
 	s.mu.Lock()
@@ -161,7 +161,7 @@ func (m *mirror) detachToReopen() {
 	s.attached = nil
 }
 
-// isAwaited reports whether the writer is waiting for the mirror backend to be attached before it begins another batch.
+// isAwaited reports whether the writer will begin no further batch until the second backend can take it too.
 func (m *mirror) isAwaited() bool {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
