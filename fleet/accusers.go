@@ -12,11 +12,12 @@ import (
 // meanwhile. The accuser may itself be a retired host that repeats the claim forever. So once an accuser has been
 // wrong, its claims are still verified, but no longer hold up answers until this process restarts.
 
-// accusers tracks the peers that have accused this host. It is safe for concurrent use.
+// accusers tracks the peers that have claimed that this host is retired, or that a forced recovery has replaced one of
+// its replicas. It is safe for concurrent use.
 type accusers struct {
 	mu sync.Mutex
-	// holds has an entry for each accuser whose claim is unverified or was wrong. The function releases the answers
-	// that were withheld because of it.
+	// holds has an entry for each peer whose claim that this host is retired or replaced is unverified, or was wrong.
+	// The function releases the replies to clients that were withheld because of the claim.
 	holds map[afloat.HostID]func()
 	// refusing lists the peers that have refused this host as retired since heedBans last ran. refused wakes heedBans.
 	refusing []afloat.HostID
@@ -27,8 +28,8 @@ func newAccusers() *accusers {
 	return &accusers{holds: map[afloat.HostID]func(){}, refused: make(chan struct{}, 1)}
 }
 
-// hold withholds host's answers until release is called. It does nothing if the accuser by already has a hold, or was
-// wrong before.
+// hold withholds host's replies to clients, until release is called, because the peer by claims that the host is
+// retired or replaced. It does nothing if that peer already has a hold, or was wrong before.
 func (as *accusers) hold(by afloat.HostID, host *afloat.Host) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
@@ -37,8 +38,8 @@ func (as *accusers) hold(by afloat.HostID, host *afloat.Host) {
 	}
 }
 
-// release ends the hold for an accuser, once its claim has been checked. Only an accuser that was right can cause
-// another hold.
+// release stops withholding replies to clients on account of the peer by, once its claim that this host is retired or
+// replaced has been checked. Only a peer that was right can cause another hold.
 func (as *accusers) release(by afloat.HostID, wasRight bool) {
 	as.mu.Lock()
 	release := as.holds[by]

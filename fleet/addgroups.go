@@ -13,13 +13,13 @@ import (
 )
 
 // Groups are added in three steps. First their initial members are recorded in Directory.Pending, so that a rerun uses
-// the same members. Then the controller has each group's first member bootstrap it, and raises it to the committed
-// level. Only then do the groups move to Directory.Groups, by which clients are routed. So a group that is lost before
-// that held no write.
+// the same members. Then the controller has each group's first member bootstrap it, and raises it to the feature level
+// that the fleet has committed to. Only then do the groups move to Directory.Groups, by which clients are routed. So a
+// group that is lost before that held no write.
 
 // AddGroups creates groups in a running fleet until it has total of them, and returns once they are in the directory.
-// The new groups take the next ids, have the fleet's initial kind, and go to the cells with the fewest groups. No
-// existing group is touched.
+// The new groups take the next ids, have the fleet's initial kind, and go to the copysets (small sets of hosts that
+// share groups) with the fewest groups. No existing group is touched.
 func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) error {
 	return c.addGroups(ctx, "", total, onEvent, func(dir *Directory) int { return len(dir.Groups) + len(dir.Pending) })
 }
@@ -70,7 +70,7 @@ func (c *Client) addGroups(ctx context.Context, kind string, total int, onEvent 
 }
 
 // placeNew chooses hosts for the groups up to total that are neither in the fleet directory nor pending. It uses only
-// hosts that are up and have room, and keeps each group within one cell if the zones allow it.
+// hosts that are up and have room, and keeps each group within one copyset if the zones allow it.
 func (s *survey) placeNew(total int) ([]Placement, error) {
 	dir, groups := s.dir, slices.Concat(s.dir.Groups, s.dir.Pending)
 	known := len(groups)
@@ -169,7 +169,8 @@ func (d *driver) amend(ctx context.Context, cmd command) error {
 	return err
 }
 
-// found bootstraps a pending group, and returns once the group has a leader and is at the committed level.
+// found bootstraps a pending group, and returns once the group has a leader and is at the feature level that the fleet
+// has committed to.
 func (d *driver) found(ctx context.Context, p Placement) error {
 	err := d.insist(ctx, d.patience, func() error {
 		st, err := d.leaderOf(ctx, p.Group, p.Hosts)
@@ -207,8 +208,8 @@ func (a *Agent) createPending(ctx context.Context, o order) error {
 	return a.create(ctx, dir.Pending[i], dir.KindOf(o.Group))
 }
 
-// planGroups adds to Pending the placements whose ids continue the numbering. It ignores the others, which come from a
-// repeated command.
+// planGroups records in Directory.Pending the new groups that are about to be bootstrapped. It takes only placements
+// whose ids continue the numbering, since any others come from a repeated command.
 func (r *registry) planGroups(placements []Placement, kind string) error {
 	next := r.Directory.next()
 	next.Pending = slices.Clone(next.Pending)

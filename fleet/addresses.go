@@ -61,7 +61,7 @@ func isLoopback(address string) bool {
 }
 
 // refuseTwin returns an error if another process answers under this host's id, at the address that the fleet directory
-// lists. boot is this process's [Report.Boot], or 0 if it has not started its host yet.
+// lists. boot identifies this start of the process ([Report.Boot]), or 0 if it has not started its host yet.
 func (a *Agent) refuseTwin(listed Host, boot uint64) error {
 	var r Report
 	if a.client.call(a.ctx, listed, a.client.timeout, "/v1/report", nil, &r) != nil || r.Boot == boot {

@@ -8,9 +8,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A migration begins by replacing long logs with snapshots. If a host takes those snapshots before its restart, it is
-// also down for less time, since it has little to replay. A snapshot takes no replica out of service, so the hosts of
-// the next wave can take theirs during the current wave.
+// A migration to another storage backend begins by replacing long logs with snapshots. If a host takes those snapshots
+// before its restart, it is also down for less time, since it has little to replay. A snapshot takes no replica out of
+// service, so the hosts of the next wave can take theirs during the current wave.
 //
 // This only saves time, so a failure never stops a rollout. An old release may not know the order.
 
@@ -30,8 +30,8 @@ func (r *roller) snapshotAhead(ctx context.Context, next []afloat.HostID) {
 	}
 }
 
-// snapshotFirst waits for the snapshots of a host that is to be restarted and then migrated. That can take a while, so
-// it then checks again that the host is safe to stop.
+// snapshotFirst waits for the snapshots of a host that is to be restarted and then migrated to another storage backend.
+// That can take a while, so it then checks again that the host is safe to stop.
 func (j *hostJob) snapshotFirst(ctx context.Context) error {
 	if j.course.action != actionForward || j.report.Storage.Authority == j.goal.Backend || j.migratesFirst() {
 		return nil

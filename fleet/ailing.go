@@ -25,7 +25,7 @@ type replicaID struct {
 	group afloat.GroupID
 }
 
-// ailment records since when a replica has been unhealthy in every survey (the hosts' collected reports).
+// ailment records since when a replica has been unhealthy in every poll of the hosts.
 type ailment struct {
 	since time.Time
 	// The time starts over if the host restarts (boot), or if a leaderless replica's log grows (last), which shows that
@@ -34,18 +34,19 @@ type ailment struct {
 	last backend.Position
 }
 
-// ailments is a run's record of unhealthy replicas.
+// ailments is the controller's record of which replicas are unhealthy, and since when.
 type ailments struct {
 	mu   sync.Mutex
 	seen map[replicaID]ailment
-	// found has the unhealthy replicas that the run sets out to repair, until they are seen healthy. A fault may still
-	// be spreading when the run begins, so other replicas of the same groups are added later, if mends allows it.
+	// found has the unhealthy replicas that the controller intends to repair by restarting their hosts, until they are
+	// seen healthy. A fault may still be spreading when the controller begins, so other replicas of the same groups are
+	// added later, if mends allows it.
 	found map[replicaID]bool
 	mends func(*Directory, *Report) bool
 }
 
-// observe updates the record from a survey (the hosts' collected reports), which must cover all hosts of the groups. It
-// sets s.ailing to the replicas that have been unhealthy for at least long.
+// observe updates the record from the hosts' reports in s, which must cover all hosts of the groups. It sets s.ailing
+// to the replicas that have been unhealthy for at least long.
 func (a *ailments) observe(s *survey, groups []Placement, now time.Time, long time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -77,8 +78,8 @@ func (a *ailments) observe(s *survey, groups []Placement, now time.Time, long ti
 	}
 }
 
-// undecided reports whether some replica in found is neither healthy again, nor has been unhealthy for so long that the
-// run gives up on it (ailing).
+// undecided reports whether the controller is still waiting to see if some initially unhealthy replica recovers. The
+// wait ends when the replica is healthy, or has been unhealthy for so long that it is in s.ailing.
 func (a *ailments) undecided(s *survey) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -105,13 +106,14 @@ func (s *survey) ailingFirst(waves [][]afloat.HostID) [][]afloat.HostID {
 	return slices.DeleteFunc(append(first, rest...), func(wave []afloat.HostID) bool { return len(wave) == 0 })
 }
 
-// mends reports whether the run may repair a long-unhealthy replica on this host by restarting the host. That is so in
-// a rollback, in a rolling restart, and while the host does not run the goal's release yet.
+// mends reports whether the controller may repair a long-unhealthy replica on this host by restarting the host. That is
+// so in a rollback, in a rolling restart, and while the host does not run the release that is being rolled out yet.
 func (c course) mends(dir *Directory, r *Report) bool {
 	return c.action == actionBack || c.action == actionRestart || !r.runs(c.goalOf(dir, r.ID, r))
 }
 
-// unfitReplicas returns the unhealthy replicas of groups that the run c may repair by a restart.
+// unfitReplicas returns the unhealthy replicas of groups that the operation c (a rollout, rollback or rolling restart)
+// may repair by a restart.
 func (s *survey) unfitReplicas(c course, groups []Placement) map[replicaID]bool {
 	unfit := map[replicaID]bool{}
 	for _, p := range groups {
@@ -124,8 +126,8 @@ func (s *survey) unfitReplicas(c course, groups []Placement) map[replicaID]bool 
 	return unfit
 }
 
-// presume prepares a survey that is only used to predict a run. It assumes that every problem which a replica reports
-// about itself will persist, and in a rollback also that every silent host is dead.
+// presume adjusts the hosts' reports for a dry run of the operation c. It assumes that every problem which a replica
+// reports about itself will persist, and in a rollback also that every silent host is dead.
 func (s *survey) presume(c course) {
 	if s.goingBack = c.action == actionBack; s.goingBack {
 		s.dead = sortedKeys(s.down)
@@ -172,15 +174,15 @@ func (s *survey) unfit(id replicaID) bool {
 	return s.adrift(id.host, id.group) != nil
 }
 
-// givenUp reports whether the run no longer waits for a replica, because it has long been unhealthy or its host counts
-// as dead.
+// givenUp reports whether the controller no longer waits for a replica, because it has long been unhealthy or its host
+// counts as dead.
 func (s *survey) givenUp(host afloat.HostID, group afloat.GroupID) bool {
 	_, ailing := s.ailing[replicaID{host, group}]
 	return ailing || slices.Contains(s.dead, host)
 }
 
-// excused reports whether a replica's bad health should not halt a copy or a soak, because the run expects to repair it
-// or its host counts as dead.
+// excused reports whether a replica's bad health should not halt a backend migration or the observation period after a
+// wave. That is so if the controller expects to repair the replica, or its host counts as dead.
 func (s *survey) excused(host afloat.HostID, group afloat.GroupID) bool {
 	return s.ailing[replicaID{host, group}] || slices.Contains(s.dead, host)
 }
@@ -193,9 +195,9 @@ func (s *survey) acknowledges(lead *Replica, host afloat.HostID) bool {
 		(!slices.Contains(lead.Unhealthy, host) || slices.Contains(lead.Acknowledging, host))
 }
 
-// spareAmongAiling applies the relaxed rule at the top of this file, after the normal rule has refused to stop a host
-// with the error strict. It returns an error, usually strict, unless the group's only problems are ailing replicas and
-// dead hosts.
+// spareAmongAiling decides whether a host may be stopped although the normal rule, that all other voters are healthy,
+// has refused with the error strict. It returns an error, usually strict, unless the group's only problems are
+// long-unhealthy replicas and dead hosts. The top of this file has the whole rule.
 func (s *survey) spareAmongAiling(host afloat.HostID, p Placement, strict error) error {
 	if !s.goingBack && !s.ailing[replicaID{host, p.Group}] {
 		return strict
@@ -248,12 +250,12 @@ func (s *survey) hasNoLeader(p Placement) bool {
 	})
 }
 
-// stillToRejoin returns the groups that a host must catch up with after its restart. before is the last survey before
-// the restart.
+// stillToRejoin returns the groups that a host must catch up with after its restart. before is the hosts' last reports
+// before the restart.
 //
-// A replica that was already ailing before is left out, since that is not the release's fault. In a rollback, an ailing
-// replica without a leader is left out too, if its group has no leader or the host is healthy in another group. The
-// cause is then a broken link or the loss of its peers.
+// A replica that was already long unhealthy then is left out, since that is not the release's fault. In a rollback, a
+// long-unhealthy replica without a leader is left out too, if its group has no leader or the host is healthy in another
+// group. The cause is then a broken link or the loss of its peers.
 func (s *survey) stillToRejoin(host afloat.HostID, groups []Placement, before *survey) []Placement {
 	works := slices.ContainsFunc(groups, func(p Placement) bool { return !s.unfit(replicaID{host, p.Group}) })
 	return slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool {

@@ -19,11 +19,12 @@ import (
 // gossip between the hosts' copies of the directory, and each copy keeps every host's latest. Each host keeps checking
 // its own announcement, and repeats it if it was lost. See journal/bugs/fleet/fleet-41-other-addresses.md.
 
-// Announcement is what a host has last said of itself. The addresses that it gave are in [Directory.Hosts].
+// Announcement is the latest facts that a host has gossiped about itself: its zone, and its groups that the fleet
+// directory does not list. The addresses that it announced are in [Directory.Hosts].
 type Announcement struct {
 	// Stamp orders one host's announcements.
 	Stamp int64 `json:"stamp"`
-	// From is the host's entry before its first announcement.
+	// From has the host's addresses and zone as they were before it first announced a change.
 	From Host `json:"from"`
 	// Zone is "" unless the host has ever changed its zone. A host of version 0.0.6 drops it, and keeps the zone that
 	// the log has.
@@ -36,11 +37,12 @@ type Announcement struct {
 	Unlisted []afloat.GroupID `json:"unlisted,omitempty"`
 }
 
-// announceGap is how often a host checks its announcement, unless its copy of the fleet directory changes sooner.
+// announceGap is how often a host checks that what it has gossiped about its addresses and groups is current, unless
+// its copy of the fleet directory changes sooner.
 const announceGap = 2 * time.Second
 
-// withAnnouncementsOf returns d with the newer announcements of other, which may be nil. It returns d itself if other
-// has none, or belongs to another cluster.
+// withAnnouncementsOf returns d with the newer announcements (what hosts gossip about their own addresses and groups)
+// of other, which may be nil. It returns d itself if other has none, or belongs to another cluster.
 func (d *Directory) withAnnouncementsOf(other *Directory) *Directory {
 	if other == nil || other.ClusterID != d.ClusterID {
 		return d
@@ -65,8 +67,8 @@ func (d *Directory) withAnnouncementsOf(other *Directory) *Directory {
 	return merged
 }
 
-// announced returns the sum of the announcements' stamps, which grows with each announcement that the copy receives. It
-// may be called on a nil directory.
+// announced returns a number that grows whenever this copy of the directory receives gossip from a host about itself:
+// the sum of the announcements' stamps. It may be called on a nil directory.
 func (d *Directory) announced() (sum int64) {
 	if d != nil {
 		for _, said := range d.Announced {
@@ -118,8 +120,8 @@ func (a *Agent) keepAnnouncing() {
 	}
 }
 
-// announce renews this host's announcement if it is out of date, and sends it to the fleet directory's hosts. The other
-// hosts get it through their long polls of those hosts.
+// announce renews what this host gossips about its addresses and groups, if that is out of date, and sends it to the
+// fleet directory's hosts. The other hosts get it through their long polls of those hosts.
 func (a *Agent) announce() error {
 	told, err := a.renewAnnouncement()
 	if len(told) == 0 {

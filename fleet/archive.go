@@ -18,9 +18,9 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 )
 
-// The archiver's only state is the archive's last cut, so it can be killed at any time, and started on any machine. For
-// each cut it pauses the fleet (archive_cut.go), copies the log since the previous cut (archive_log.go), and adds any
-// snapshots that are finished (archive_snapshots.go).
+// The archiver's only state is the archive's last cut (a consistent restore point across all groups), so it can be
+// killed at any time, and started on any machine. For each cut it pauses the fleet (archive_cut.go), copies the log
+// since the previous cut (archive_log.go), and adds any snapshots that are finished (archive_snapshots.go).
 
 // The defaults of [ArchiveOptions].
 const (
@@ -30,17 +30,17 @@ const (
 
 // ArchiveOptions are for [Client.Archive]. Each may be zero.
 type ArchiveOptions struct {
-	// Every is the time between two cuts, and Keep is how far back the archive can be restored.
+	// Every is the time between two restore points (cuts), and Keep is how far back the archive can be restored.
 	Every, Keep time.Duration
 	// EncryptTo has the public keys. If they differ from those of the archive's last snapshots, new ones are taken at once.
 	EncryptTo archive.Sealer
-	// OnCut is called for each cut that is stored, and OnTrouble for each failed attempt that will be retried. Calls
-	// may overlap.
+	// OnCut is called for each restore point (cut) that is stored, and OnTrouble for each failed attempt that will be
+	// retried. Calls may overlap.
 	OnCut     func(ArchivedCut)
 	OnTrouble func(error)
 }
 
-// ArchivedCut describes a cut that has just been stored.
+// ArchivedCut describes a consistent restore point of all groups (a cut) that has just been stored.
 type ArchivedCut struct {
 	*timeline.Cut
 	// Paused is how long the hosts took to pause, and Took is the time from then until the cut was stored.
@@ -54,20 +54,22 @@ type archiver struct {
 	ArchiveOptions
 	store timeline.Store
 	keys  []string
-	// last is the archive's last cut as far as the archiver knows, or nil. inDoubt means that there may be a later one.
+	// last is the archive's last restore point as far as the archiver knows, or nil. inDoubt means that there may be a
+	// later one.
 	last    atomic.Pointer[timeline.Cut]
 	inDoubt bool
-	// restorable is the time of the last cut that can be restored, or the archiver's start time if it has stored none.
+	// restorable is the time of the last restore point that is usable, or the archiver's start time if it has stored
+	// none.
 	restorable time.Time
 	pauseLimit time.Duration
 	// lackingSince is the start of the current run of attempts in which some group had no quorum. It is zero if there
 	// is no such run.
 	lackingSince time.Time
-	// floor is the number of the oldest cut that pruning has chosen to keep. The pruning goroutine writes it.
+	// floor is the number of the oldest restore point that pruning has chosen to keep. The pruning goroutine writes it.
 	floor atomic.Uint64
 
-	// renewing is the batch that snapshots all groups, and mending the batch for groups that have no snapshot in the
-	// archive. Each is nil unless it is in progress.
+	// renewing is the batch of snapshots of all groups, and mending is the batch of snapshots of the groups that have
+	// none in the archive yet. Each is nil unless it is in progress.
 	renewing, mending *snapshotBatch
 	batchEnded        chan struct{}
 	working           sync.WaitGroup
@@ -136,8 +138,8 @@ func (a *archiver) trouble(err error) {
 
 var errOtherArchive = errors.New("choose another place for this cluster's archive")
 
-// catchUp reads any cuts after a.last: those of another archiver, or one that this archiver stored without getting the
-// reply.
+// catchUp reads any restore points that were stored after a.last: those of another archiver, or one that this archiver
+// stored without getting the reply.
 func (a *archiver) catchUp(ctx context.Context) error {
 	for a.inDoubt {
 		next := uint64(1)
@@ -157,7 +159,7 @@ func (a *archiver) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// cut makes one attempt to take and store the next cut.
+// cut makes one attempt to take and store the next consistent restore point of all groups.
 func (a *archiver) cut(ctx context.Context) error {
 	if err := a.catchUp(ctx); err != nil {
 		return err
@@ -206,8 +208,8 @@ func (a *archiver) cut(ctx context.Context) error {
 	return nil
 }
 
-// goesOnWithout reports whether to store a cut without the new entries of the groups in behind, which have no quorum.
-// It first waits for two cut intervals, since a quorum usually returns soon.
+// goesOnWithout reports whether to store a restore point (cut) without the new entries of the groups in behind, which
+// have no quorum. It first waits for two cut intervals, since a quorum usually returns soon.
 func (a *archiver) goesOnWithout(behind []afloat.GroupID) bool {
 	if len(behind) == 0 {
 		a.lackingSince = time.Time{}
@@ -219,8 +221,8 @@ func (a *archiver) goesOnWithout(behind []afloat.GroupID) bool {
 	return time.Since(a.lackingSince) >= 2*max(a.Every, time.Second)
 }
 
-// leaveBehind adds the groups in behind to next, at the positions that they had in last. Their logs are archived from
-// there once they have a quorum again.
+// leaveBehind adds the groups in behind, which have no quorum, to the restore point next, at the log positions that
+// they had in the previous restore point, last. Their logs are archived from there once they have a quorum again.
 func leaveBehind(next, last *timeline.Cut, behind []afloat.GroupID) {
 	for _, group := range behind {
 		next.Groups = append(next.Groups, *last.Find(group))
@@ -284,11 +286,12 @@ func (at *instant) planCopies(dir *Directory, last *timeline.Cut) (copies []*log
 	return copies, behind, lack
 }
 
-// cutBacklogBytes is what each cut adds to the backlog: about as many bytes as a restore could read in the time that it
-// spends on one more cut.
+// cutBacklogBytes is the fixed cost, in bytes of log, that each restore point counts for when the archiver decides
+// whether new snapshots are due. A restore could read about that many bytes in the time that it spends on one more
+// restore point.
 const cutBacklogBytes = 256 << 10
 
-// describe finishes storing the pack of log entries, and returns the record of the cut that follows last.
+// describe finishes storing the pack of log entries, and returns the record of the restore point that follows last.
 func (a *archiver) describe(ctx context.Context, at *instant, dir *Directory, last *timeline.Cut, copies []*logCopy, pack *timeline.Pack) (*timeline.Cut, error) {
 	log, bytes, err := pack.Finish(ctx)
 	if err != nil {
@@ -316,8 +319,8 @@ func (a *archiver) describe(ctx context.Context, at *instant, dir *Directory, la
 	return next, err
 }
 
-// announce tells the hosts that a cut is stored, so that they can compact their logs up to it and report the archive's
-// lag.
+// announce tells the hosts that a restore point is stored, so that they can compact their logs up to it and report the
+// archive's lag.
 func (a *archiver) announce(ctx context.Context, at *instant, dir *Directory, stored *timeline.Cut) {
 	if stored.Restorable() {
 		a.restorable = at.time
@@ -336,8 +339,8 @@ func (a *archiver) announce(ctx context.Context, at *instant, dir *Directory, st
 	}
 }
 
-// keepPruning periodically chooses the oldest cut to keep. It deletes the older cuts in a later round, once a stored
-// cut has recorded that choice.
+// keepPruning periodically chooses the oldest restore point to keep. It deletes the older ones in a later round, once a
+// stored restore point has recorded that choice.
 func (a *archiver) keepPruning(ctx context.Context) {
 	for pruned := uint64(1); sleep(ctx, min(max(a.Keep/16, a.Every), time.Hour)) == nil; {
 		last := a.last.Load()

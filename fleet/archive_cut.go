@@ -26,11 +26,13 @@ const (
 	// The time limit on a pause starts at leastPauseLimit, and doubles up to mostPauseLimit while hosts miss it. The
 	// archiver waits half of the limit for slow hosts to pause.
 	leastPauseLimit, mostPauseLimit = 40 * time.Millisecond, 500 * time.Millisecond
-	// answerWait is how long a host may take over a step of a cut before it is left out.
+	// answerWait is how long a host may take over one request of the pause protocol before the restore point is taken
+	// without it.
 	answerWait = time.Second
 )
 
-// instant holds the hosts' replies to one pause of the fleet.
+// instant holds the hosts' replies to one brief pause of the whole fleet, which finds where every group's log ended at
+// the same moment.
 type instant struct {
 	id   uint64
 	time time.Time
@@ -39,8 +41,8 @@ type instant struct {
 	ends   map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd
 	absent map[afloat.HostID]error
 	late   bool
-	// programs names the programs of the hosts that serve an application group and are not on probation (with a state
-	// that is not yet verified).
+	// programs names the programs of the hosts that serve an application group and are not on probation, in which a new
+	// build's state is not yet trusted.
 	programs []string
 	// took is how long the hosts took to pause.
 	took time.Duration

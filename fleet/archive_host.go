@@ -33,10 +33,11 @@ type archivePart struct {
 	// pause is the host's latest pause, and pauseID is the archiver's id for it.
 	pause   *afloat.Pause
 	pauseID uint64
-	// upTo is the time of the archive's last restorable cut, and is zero until the archiver has called. noted is when
-	// upTo was last saved in the store.
+	// upTo is the time of the archive's last usable restore point, and is zero until the archiver has called. noted is
+	// when upTo was last saved in the store.
 	upTo, noted time.Time
-	// behind is archiveRequest.Behind from the last announcement of a stored cut.
+	// behind is a group whose lack of a quorum keeps the archive's new restore points from being usable, or 0, as the
+	// archiver last reported.
 	behind afloat.GroupID
 }
 
@@ -44,8 +45,8 @@ type archivePart struct {
 type archiveRequest struct {
 	Pause uint64        `json:"pause,string,omitzero"`
 	Limit time.Duration `json:"limit_ns,omitzero"`
-	// Lag is the age of the last restorable cut. Behind, unless it is 0, is the first group whose lack of a quorum
-	// keeps later cuts from being restorable.
+	// Lag is the age of the last usable restore point. Behind, unless it is 0, is the first group whose lack of a
+	// quorum keeps later restore points from being usable.
 	Lag    time.Duration  `json:"lag_ns,omitzero"`
 	Behind afloat.GroupID `json:"behind,omitzero"`
 	// Logs are the ranges to send. Gap is the time between starting one range and starting the next, which spreads the
@@ -157,7 +158,8 @@ func (a *Agent) serveStored(_ http.ResponseWriter, r *http.Request, req *archive
 	return err
 }
 
-// ArchivedUpTo returns the time of the last cut that the continuous archive can restore, as far as this host has heard. It is zero if there is no archive.
+// ArchivedUpTo returns the time of the latest point to which the continuous archive can restore the fleet, as far as
+// this host has heard. It is zero if there is no archive.
 func (a *Agent) ArchivedUpTo() time.Time {
 	a.archive.mu.Lock()
 	upTo := a.archive.upTo
@@ -169,7 +171,8 @@ func (a *Agent) ArchivedUpTo() time.Time {
 	return upTo
 }
 
-// ArchiveWaitsFor returns a group whose lack of a quorum keeps the archive's new cuts from being restorable, or 0, as far as this host has heard.
+// ArchiveWaitsFor returns a group whose lack of a quorum keeps the archive's new restore points from being usable, or
+// 0, as far as this host has heard.
 func (a *Agent) ArchiveWaitsFor() afloat.GroupID {
 	a.archive.mu.Lock()
 	defer a.archive.mu.Unlock()

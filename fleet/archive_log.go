@@ -12,9 +12,9 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 )
 
-// This file copies the log from one cut to the next.
+// This file copies to the archive the log entries between one restore point (cut) and the next.
 
-// logCopy tracks the copy of one group's log between two cuts.
+// logCopy tracks the copy of one group's log between two restore points of the archive.
 type logCopy struct {
 	// logRange is what is still to be copied.
 	logRange
@@ -23,7 +23,7 @@ type logCopy struct {
 	sources []afloat.HostID
 	failure error
 	// mayHave means that some host failed for a reason other than a gap in its log, and so may still have the entries.
-	// broken means that the group's archived log starts over at this cut.
+	// broken means that the group's archived log starts over at this restore point.
 	mayHave, broken, done bool
 }
 
@@ -40,7 +40,7 @@ func (at *instant) newLogCopy(end *afloat.LogEnd, before *timeline.Group) *logCo
 	return l
 }
 
-// beginAnew gives up on the entries before this cut, and only asks for confirmation that the cut's last entry is
+// beginAnew gives up on the entries before this restore point, and only asks for confirmation that its last entry is
 // committed.
 func (l *logCopy) beginAnew(at *instant) {
 	l.broken, l.After, l.sources = true, l.Last, at.sources(l.end, l.Last.Index)

@@ -125,8 +125,8 @@ func (a *archiver) dropBatch(batch *snapshotBatch) {
 	}
 }
 
-// addTo makes the batch's snapshots the restore base of their groups in the new cut. It skips a group whose log has had
-// a gap since the batch began, or that has a later snapshot. The batch may be nil.
+// addTo makes the batch's snapshots the ones from which a restore to the new restore point, next, begins. It skips a
+// group whose log has had a gap since the batch began, or that has a later snapshot. The batch may be nil.
 func (batch *snapshotBatch) addTo(next *timeline.Cut, number uint64) {
 	if batch == nil || batch.saved == nil {
 		return

@@ -99,13 +99,14 @@ type backupRun struct {
 	// keep stores a group's backup, replacing any earlier attempt.
 	keep  func(afloat.GroupID, fetchGroup) error
 	meter copyMeter
-	// survey and cuts change only while no group is being saved. cuts has the number of each kind's consistent cut, or
-	// 0 for a kind without [Cuts].
+	// survey and cuts change only while no group is being saved. cuts has, for each type of state machine, the number
+	// of its consistent snapshot across groups, or 0 for a type without [Cuts].
 	survey *survey
 	cuts   map[string]uint64
 	// differing has the groups whose replicas are known to differ, from survey.diverged.
 	differing map[afloat.GroupID][]afloat.HostID
-	// versioned has the kinds that have a [Version]. It changes only when cuts does.
+	// versioned has the types of state machine that have a [Version] counter, which reveals data moving between groups.
+	// It changes only when the field cuts does.
 	versioned map[string]bool
 
 	mu    sync.Mutex
@@ -196,7 +197,7 @@ func (s *survey) groupsToSave() []Placement {
 	return groups
 }
 
-// kindOf asks a group's hosts for its kind, unless the survey (the hosts' collected reports) has it.
+// kindOf returns a group's type of state machine. It asks the group's hosts, unless the leader's report has it already.
 func (b *backupRun) kindOf(ctx context.Context, p Placement) (string, error) {
 	if lead := b.survey.leads[p.Group]; lead != nil {
 		return lead.Kind, nil
@@ -208,8 +209,8 @@ func (b *backupRun) kindOf(ctx context.Context, p Placement) (string, error) {
 	return views[sortedKeys(views)[0]].Kind, nil
 }
 
-// beginCut asks one of a group's hosts to begin the consistent cut for the group's kind, unless that kind's cut has
-// already begun.
+// beginCut asks one of a group's hosts to begin a consistent snapshot (a cut) across all groups with the same type of
+// state machine, unless it has already begun.
 func (b *backupRun) beginCut(ctx context.Context, p Placement) error {
 	kind, err := b.kindOf(ctx, p)
 	if _, begun := b.cuts[kind]; begun || err != nil {
@@ -223,8 +224,8 @@ func (b *backupRun) beginCut(ctx context.Context, p Placement) error {
 	})
 }
 
-// releaseCuts tells the groups that they can drop the state which they retained for the cut. It makes one short
-// attempt, even if ctx has ended.
+// releaseCuts tells the groups that they can drop the state which they retained for the backup's consistent snapshot.
+// It makes one short attempt, even if ctx has ended.
 func (b *backupRun) releaseCuts(ctx context.Context) {
 	if len(b.cuts) == 0 {
 		return
@@ -333,8 +334,8 @@ func (b *backupRun) forgetIfChanged(ctx context.Context, p Placement) error {
 }
 
 // agreeingHosts returns the hosts from which a group may be saved. That is normally all of them, since a quarantined
-// replica refuses by itself. But if the group's replicas are known to differ, only the hosts with the reference state
-// count, since a majority may be running the faulty build.
+// replica refuses by itself. But if the group's replicas are known to differ, only the hosts with the state that counts
+// as right (the reference) are used, since a majority may be running the faulty build.
 func (b *backupRun) agreeingHosts(ctx context.Context, p Placement) ([]afloat.HostID, error) {
 	if len(b.differing[p.Group]) == 0 {
 		return p.Hosts, nil

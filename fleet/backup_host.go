@@ -16,12 +16,14 @@ import (
 // Package kit implements it. The kind must also set [afloat.Kind.SnapshotAtCut]. Each method may be called on any
 // host, and more than once.
 type Cuts interface {
-	// Begin returns the number of a cut that no group has passed before the call. It is not 0.
+	// Begin returns the number of a new consistent snapshot across groups (a cut), which no group has reached before
+	// the call. It is not 0.
 	Begin(ctx context.Context) (cut uint64, err error)
 	// Pass commits a command that makes a group's replicas retain their current state as that of the cut, unless they
 	// have passed the cut already.
 	Pass(ctx context.Context, group afloat.GroupID, cut uint64) error
-	// Release lets the group's replicas drop that state. It is not called if the backup's process is killed.
+	// Release lets the group's replicas drop the state that they retained for the cut. It is not called if the backup's
+	// process is killed.
 	Release(ctx context.Context, group afloat.GroupID, cut uint64) error
 }
 
@@ -69,8 +71,8 @@ func (a *Agent) mountBackups() {
 	}
 }
 
-// beginCut begins a consistent cut for the request's kind, and sets req.Cut. It leaves that at 0 if the kind has no
-// [Cuts].
+// beginCut begins a consistent snapshot across all groups of the request's state machine type, and sets req.Cut. It
+// leaves that at 0 if the type has no [Cuts].
 func (a *Agent) beginCut(ctx context.Context, req *backupRequest) (err error) {
 	req.Versioned = a.options.Versions[req.Kind] != nil
 	if cuts := a.options.Cuts[req.Kind]; cuts != nil {

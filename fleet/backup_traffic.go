@@ -28,7 +28,7 @@ type trafficRequest struct {
 }
 
 type trafficReply struct {
-	// Level is the group's level at the end of the sample.
+	// Level is the group's feature level at the end of the sample.
 	Level   afloat.Level    `json:"level"`
 	Entries []archive.Entry `json:"entries"`
 }

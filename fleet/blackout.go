@@ -12,8 +12,8 @@ import (
 // group needs all of its voters, and answers from nearly all hosts, to resume. This file predicts which groups would
 // lack those, and so would wait for an operator to vouch for their disks.
 
-// protocolOfFences is the protocol level from which a group can resume after a blackout although several hosts do not
-// answer.
+// protocolOfFences is the protocol level from which a group can resume after a reboot of all hosts although several
+// hosts do not answer.
 const protocolOfFences = 3
 
 // CommitFounding commits a fleet that [Client.Init] has just bootstrapped to the release that it runs. Its groups can
@@ -31,7 +31,7 @@ func (c *Client) CommitFounding(ctx context.Context) (committed bool, err error)
 	return err == nil, err
 }
 
-// blackoutRisk is a reason why a group would not resume by itself after a blackout.
+// blackoutRisk is a reason why a group would not resume by itself after a simultaneous reboot of all hosts.
 type blackoutRisk int
 
 const (
@@ -43,15 +43,17 @@ const (
 	belowFences
 )
 
-// blackoutForecast predicts the state after a blackout, assuming that the hosts which are silent now stay silent.
+// blackoutForecast predicts which groups would resume after a simultaneous reboot of all hosts, assuming that the hosts
+// which are silent now stay silent.
 type blackoutForecast struct {
 	*survey
-	// silent are the hosts that are down, or on stores that are not accepted.
+	// silent are the hosts that are down, or on stores that no operator has confirmed to be on the intended volume.
 	silent []afloat.HostID
 	// unanswered has the hosts that would get too few answers from other hosts to prove their disks current, even at
-	// protocolOfFences.
+	// protocol level 3.
 	unanswered map[afloat.HostID]bool
-	// hasFences means that the fleet is large enough ([afloat.LargeFleet]) to rely on fences after a blackout.
+	// hasFences means that the fleet is so large ([afloat.LargeFleet]) that a host need not hear from nearly all others
+	// after they all reboot. It relies on the records of its progress that most hosts have synced (fences).
 	hasFences bool
 }
 
@@ -117,7 +119,8 @@ func (f blackoutForecast) risk(lead *Replica) blackoutRisk {
 	return noRisk
 }
 
-// blackoutNotices has a line for each reason why groups that serve now would not return from a blackout by themselves.
+// blackoutNotices has a line for each reason why groups that serve now would not resume without an operator after all
+// hosts reboot at once.
 func (s *survey) blackoutNotices() (notices []string) {
 	f, groups := s.forecastBlackout(), map[blackoutRisk][]afloat.GroupID{}
 	for _, p := range s.dir.all() {

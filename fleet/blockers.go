@@ -10,11 +10,11 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A plan's blockers are the problems that would halt its run. The run checks for them in the same way before it records
-// or changes anything, so a plan that stays blocked never begins. Other problems are only warnings, since the rollout
-// may be what fixes them.
+// A plan's blockers are the problems that would halt the planned rollout. The controller checks for them in the same
+// way before it records or changes anything, so a plan that stays blocked never begins. Other problems are only
+// warnings, since the rollout may be what fixes them.
 
-// mostBlockers is the most blockers that a plan lists.
+// mostBlockers limits how many reasons for not starting a rollout a plan shows to the operator.
 const mostBlockers = 5
 
 // obstacle is one reason why a rollout would halt. about names the replica, host or group concerned, and is zero for
@@ -86,8 +86,8 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 }
 
 // foreseeing returns a copy of the hosts' reports as the planned rollout or restart would see them. Hosts that an
-// earlier command drained count as undrained, and every unhealthy replica that the run may repair counts as one that it
-// need not wait for (ailing).
+// earlier command drained count as undrained, and the controller does not wait for any unhealthy replica that it may
+// repair by a restart.
 func (s *survey) foreseeing(c course) *survey {
 	ahead := *s
 	ahead.reports = map[afloat.HostID]*Report{}
@@ -103,15 +103,15 @@ func (s *survey) foreseeing(c course) *survey {
 	return &ahead
 }
 
-// lasting keeps only the obstacles that appeared in every survey (the hosts' collected reports). Among thousands of
-// groups some leader is always changing, so there may never be a single survey without any.
+// lasting keeps only the reasons against a rollout that appeared in every poll of the hosts. Among thousands of groups
+// some leader is always changing, so there may never be a single poll without any.
 type lasting struct {
 	obstacles []obstacle
 	looked    bool
 }
 
-// observe drops the obstacles that are not in both found and the earlier surveys. It returns the first few that remain,
-// or nil.
+// observe drops the obstacles that are not in both found and the earlier polls of the hosts. It returns the first few
+// that remain, or nil.
 func (l *lasting) observe(found []obstacle) error {
 	earlier := map[replicaID]bool{}
 	for _, o := range l.obstacles {
@@ -151,7 +151,7 @@ func (l *lasting) report(p *Plan) {
 }
 
 // awaitUnblocked waits up to [ClientOptions.Patience] for the plan's blockers to clear. A rollback does not wait, since
-// the run has already checked everything that could block it.
+// the controller has already checked everything that could block it.
 func (r *roller) awaitUnblocked(ctx context.Context) error {
 	if r.course.action == actionBack {
 		return nil

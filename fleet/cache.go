@@ -34,9 +34,10 @@ func readCache(config afloat.Config) cachedCopy {
 	return cachedCopy{}
 }
 
-// loadCache offers the fleet directory that the open store has cached, which is usually the same as early. A store that
-// turns out to be old or damaged discards its notes. Its copy still came from the directory's log, and may be the only
-// one left, so a.book is offered instead.
+// loadCache passes on for adoption the copy of the fleet directory that the open store has cached. That is usually the
+// same as early, which was read before the store was opened. A store that turns out to be old or damaged discards its
+// cached copy. That copy still came from the directory's log, and may be the only one left, so the copy that the host
+// started with (a.book) is used instead.
 func (a *Agent) loadCache(early cachedCopy) {
 	data, err := a.host.Storage().Note(cacheNote)
 	dir := early.dir
@@ -54,7 +55,7 @@ func (a *Agent) loadCache(early cachedCopy) {
 	}
 }
 
-// saveCache writes an edition of the fleet directory to the store, unless it is already saved.
+// saveCache writes this host's current version of the fleet directory to the store, unless it is already saved.
 func (a *Agent) saveCache(e *edition) {
 	if e.dir == a.saved || e.dir.Version == 0 {
 		return
@@ -66,9 +67,9 @@ func (a *Agent) saveCache(e *edition) {
 	}
 }
 
-// onlyHints reports whether an edition differs from the saved directory, which may be nil, only in ways that the host
-// need not remember after a crash. Those are the placement of other hosts' groups, and the progress of an unfinished
-// bootstrap. A host that holds a replica of the fleet directory saves every placement.
+// onlyHints reports whether this version of the fleet directory differs from the saved directory, which may be nil,
+// only in ways that the host need not remember after a crash. Those are the placement of other hosts' groups, and the
+// progress of an unfinished bootstrap. A host that holds a replica of the fleet directory saves every placement.
 func (e *edition) onlyHints(saved *Directory, self afloat.HostID) bool {
 	if saved == nil || saved.founded() != e.founded {
 		return false

@@ -16,7 +16,7 @@ import (
 const (
 	// LeadersSpread has every host lead about as many groups as its peers.
 	LeadersSpread = "spread"
-	// LeadersConcentrated has as few hosts of a cell as possible lead all its groups.
+	// LeadersConcentrated has as few hosts of a copyset (cell) as possible lead all its groups.
 	LeadersConcentrated = "concentrated"
 )
 
@@ -93,8 +93,9 @@ func (d *Directory) place(given InitialPlacement, groups int) {
 	}
 }
 
-// formCells divides hosts into as many cells of at least the given size as it can, provided
-// that a group spreads over the zones as well in each cell as it would in the whole fleet.
+// formCells divides hosts into as many cells (copysets, whose hosts hold groups only with each other) of at least the
+// given size as it can, provided that a group spreads over the zones as well in each cell as it would in the whole
+// fleet.
 func formCells(hosts []Host, size, replicas int) [][]Host {
 	if replicas <= 1 {
 		return [][]Host{hosts} // no host has a peer, so there is nothing to divide
@@ -109,8 +110,8 @@ func formCells(hosts []Host, size, replicas int) [][]Host {
 	return [][]Host{hosts}
 }
 
-// deal divides hosts into n cells. Each cell gets an equal share of each zone, and the hosts that are left over go to
-// the cells in turn.
+// deal divides hosts into n cells (copysets). Each cell gets an equal share of each zone, and the hosts that are left
+// over go to the cells in turn.
 func deal(hosts []Host, n int) [][]Host {
 	zones := map[string][]Host{}
 	for _, h := range hosts {
@@ -161,8 +162,8 @@ func zoneSpread(hosts []Host, replicas int) []int {
 	return spread
 }
 
-// placeGroups places groups 1 to groups. Each goes to the cell in which its busiest host would have the least load, and
-// is spread over as many of that cell's zones as possible. The result is deterministic.
+// placeGroups places groups 1 to groups. Each goes to the cell (copyset) in which its busiest host would have the least
+// load, and is spread over as many of that cell's zones as possible. The result is deterministic.
 func placeGroups(cells [][]Host, groups, replicas int) []Placement {
 	layouts := make([]*layout, len(cells))
 	for i, cell := range cells {
@@ -175,7 +176,7 @@ func placeGroups(cells [][]Host, groups, replicas int) []Placement {
 	return placements
 }
 
-// placeGroup places one new group, and adds its replicas to the chosen cell's load.
+// placeGroup places one new group, and adds its replicas to the load of the chosen cell (copyset).
 func placeGroup(cells []*layout, group afloat.GroupID, replicas int) Placement {
 	var best Placement
 	var home *layout
@@ -192,9 +193,9 @@ func placeGroup(cells []*layout, group afloat.GroupID, replicas int) Placement {
 	return best
 }
 
-// placeDirectory puts the fleet directory's group in the cell that has the lowest host id, so that it gives no host a
-// new peer. If that cell is too small, it continues with the next. The host with the lowest id comes first, since it
-// bootstraps the cluster.
+// placeDirectory puts the fleet directory's group in the cell (copyset) that has the lowest host id, so that it gives
+// no host a new peer. If that cell is too small, it continues with the next. The host with the lowest id comes first,
+// since it bootstraps the cluster.
 func placeDirectory(cells [][]Host, replicas int) Placement {
 	p := Placement{Group: DirectoryGroup}
 	hosts, inZone := slices.Concat(cells...), map[string]int{}

@@ -74,7 +74,8 @@ type changeIndex struct {
 	hosts, groups []uint64 // in the order of the directory's lists
 }
 
-// following returns the index for the fleet directory next, given that x is the index for last.
+// following returns the record of when each host's and group's entry last changed, for the directory version next,
+// given that x is that record for the version last.
 func (x changeIndex) following(last, next *Directory) changeIndex {
 	after := changeIndex{oldest: next.Version, hosts: make([]uint64, len(next.Hosts)), groups: make([]uint64, len(next.Groups))}
 	if last.Version == 0 || last.Incarnation != next.Incarnation {
@@ -96,8 +97,8 @@ func (x changeIndex) following(last, next *Directory) changeIndex {
 	return after
 }
 
-// changesSince returns the delta from the revision base to this edition (an adopted version of the directory). It
-// returns nil if the delta is not known, or if a whole copy would be smaller.
+// changesSince returns the delta from the revision base to this version of the fleet directory. It returns nil if the
+// delta is not known, or if a whole copy would be smaller.
 func (e *edition) changesSince(base revision) *changes {
 	x, dir := e.index, e.dir
 	if base.version == 0 || base.incarnation != dir.Incarnation || base.version < x.oldest || base.version > dir.Version {

@@ -31,17 +31,18 @@ type ReplicaChecksum struct {
 	Index    uint64        `json:"index"`
 	Checksum string        `json:"checksum,omitempty"`
 	Error    string        `json:"error,omitempty"`
-	// ByKind means that the kind's own Checksum was hashed, and not a snapshot. Build is the host's release and
-	// build, or "" on version 0.0.6.
+	// ByKind means that the output of the state machine's own Checksum method was hashed, and not a snapshot. Build is
+	// the host's release and build, or "" on version 0.0.6.
 	ByKind bool   `json:"by_kind,omitempty"`
 	Build  string `json:"build,omitempty"`
-	// OnProbation is [Report.OnProbation].
+	// OnProbation means that the host runs a build whose states are not yet verified, so that it neither leads nor
+	// answers from them. See [Report.OnProbation].
 	OnProbation bool `json:"on_probation,omitempty"`
 	// Returned means that the host was rolled back from another build, and may hold a state which that build
 	// computed.
 	Returned bool `json:"returned,omitempty"`
-	// Inherited means that the build from which the host returned never passed a comparison there, and that not all
-	// of the host's replicas have been compared since.
+	// Inherited means that the host was rolled back from a build whose states never passed a comparison on that host,
+	// and that some of its replicas have not been compared since.
 	Inherited bool `json:"inherited,omitempty"`
 	// Original means that the replica is known to have received no snapshot from a peer during the open rollout.
 	// Teacher is a peer from which it has received one.
@@ -49,8 +50,8 @@ type ReplicaChecksum struct {
 	Teacher  afloat.HostID `json:"teacher,omitempty"`
 	// Waived means that the host was rolled with [Rollout.NoCompare], so that it is compared only with others that were.
 	Waived bool `json:"waived,omitempty"`
-	// Varies means that the group's kind has [afloat.Kind.SnapshotsVary], so a difference in the checksum proves
-	// nothing.
+	// Varies means that equal states of the group's state machine may give different snapshots
+	// ([afloat.Kind.SnapshotsVary]), so a difference in the checksum proves nothing.
 	Varies bool `json:"varies,omitempty"`
 }
 
@@ -125,8 +126,8 @@ func (c *Client) compare(ctx context.Context, s *survey, p Placement, needsAll b
 	return sums, err
 }
 
-// checksumPatience is how long to wait for a replica that is busy or still hashing. It is longer with needsAll, since a
-// commit needs every checksum.
+// checksumPatience is how long to wait for a replica that is busy or still hashing. It is longer with needsAll, since
+// committing a rollout needs every checksum.
 func (c *Client) checksumPatience(needsAll bool) time.Duration {
 	if needsAll {
 		return restlessFactor * c.patience

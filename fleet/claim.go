@@ -18,13 +18,12 @@ import (
 // Claim is the fencing lock that a controller must hold to change the fleet, together with a record of what the
 // holder is doing. The directory has one claim, which stays there after its controller has ended.
 type Claim struct {
-	// Epoch is the fencing token. It grows whenever the claim changes hands, and with each pause. Every order names
-	// both Epoch and Driver, because a directory that was recovered from a lagging replica gives out the same epochs
+	// Epoch is the fencing token. It grows whenever the lock changes hands, and with each pause. Every order names both
+	// Epoch and Driver, because a fleet directory that was recovered from a lagging replica gives out the same epochs
 	// again.
 	Epoch  uint64 `json:"epoch"`
 	Driver string `json:"driver"`
-	// Held is false once the controller has released the claim (the fencing lock). It stays true if the controller was
-	// killed.
+	// Held is false once the controller has released this lock. It stays true if the controller was killed.
 	Held bool `json:"held"`
 	// Beat counts the controller's heartbeats. Seen is the controller's clock at the last one, or the operator's
 	// clock at a later pause.
@@ -39,19 +38,20 @@ type Claim struct {
 	Waves int             `json:"waves,omitempty"`
 	Hosts []afloat.HostID `json:"hosts,omitempty"`
 	// Working has the hosts that are being worked on, and those with learners that an unfinished move has added. After
-	// the controller has released the claim (the fencing lock), the hosts whose failure halted it have [PhaseHalted].
+	// the controller has released this lock, the hosts whose failure halted it have [PhaseHalted].
 	Working map[afloat.HostID]Phase `json:"working,omitempty"`
 	// Commands are the restart commands, of this controller or earlier ones, that may still stop a host.
 	Commands []OpenCommand `json:"commands,omitempty"`
 	Paused   bool          `json:"paused,omitempty"`
 	// Halted says why the controller stopped before it had finished.
 	Halted string `json:"halted,omitempty"`
-	// Extensions has what later controllers have added. A controller that does not name a tag leaves it as it is.
+	// Extensions holds fields that controllers of later builds have added, by name. A controller keeps any field that
+	// it does not set itself.
 	Extensions Extensions `json:"extensions,omitempty"`
 }
 
-// holder identifies a controller and the epoch of its claim (the fencing lock). It is zero in an order that an operator
-// gives directly.
+// holder identifies a controller and the epoch of its fencing lock. It is zero in an order that an operator gives
+// directly.
 type holder struct {
 	Epoch  uint64 `json:"epoch,omitzero"`
 	Driver string `json:"driver,omitzero"`
@@ -59,7 +59,7 @@ type holder struct {
 
 func (c Claim) holder() holder { return holder{Epoch: c.Epoch, Driver: c.Driver} }
 
-// admits checks that an order or a command comes from the claim's present holder.
+// admits checks that an order or a command comes from the controller that now holds the fencing lock.
 func (c Claim) admits(sender holder) error {
 	if sender != c.holder() || !c.Held {
 		return fmt.Errorf("%w: the claim is now that of %s (%s)", ErrSuperseded, c.Driver, c.Action)
@@ -67,8 +67,8 @@ func (c Claim) admits(sender holder) error {
 	return nil
 }
 
-// sameBeat reports whether the claim (the fencing lock) now has the same holder and heartbeat count as c, which may be
-// nil.
+// sameBeat reports whether the fencing lock in its current state, now, has the same holder and heartbeat count as c,
+// which may be nil.
 func (c *Claim) sameBeat(now Claim) bool {
 	return c != nil && c.holder() == now.holder() && c.Beat == now.Beat
 }
@@ -109,8 +109,8 @@ func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent fu
 	return c.driveSince(ctx, c.datedOutset(ctx, nil, 0), action, goal, onEvent, work)
 }
 
-// driveSince is drive for a command that began earlier. outset is the claim (the fencing lock) as it was then, or nil.
-// A pause that was requested since then stops the command.
+// driveSince is like drive, for an operator's command that began before this call. outset is the state of the fencing
+// lock when the command began, or nil. A pause that was requested since then stops the command.
 func (c *Client) driveSince(ctx context.Context, outset *Claim, action string, goal Goal, onEvent func(Event),
 	work func(context.Context, *driver) error,
 ) error {
@@ -176,9 +176,10 @@ func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Clai
 
 var errPausedEarly = fmt.Errorf("%w since this command began; nothing was changed. Run it again to go on", ErrPaused)
 
-// outset returns the claim (the fencing lock) as it was when plan p was made, or the current claim if there is no plan.
-// If the fleet directory does not answer, it uses the claim that the directory's replicas report. That claim may be
-// stale or missing, so an old pause may then be mistaken for a new one.
+// outset returns the state of the fencing lock when plan p was made, or its current state if there is no plan. It is
+// the baseline for detecting a later request to pause. If the fleet directory does not answer, outset uses the state
+// that the directory's replicas report. That may be stale or missing, so an old pause may then be mistaken for a new
+// one.
 func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 	if p != nil && p.outset != nil {
 		return p.outset
@@ -195,10 +196,10 @@ func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 // clockSlack is the assumed maximum difference between two operators' clocks.
 const clockSlack = 5 * time.Second
 
-// datedOutset is outset for a step that cannot be undone. A slow read of the claim (the fencing lock) may already
-// include a pause that was requested after the command began. So after a slow read, a pause counts as new unless it is
-// dated more than slack before the command began. Only a commit uses any slack, since other commands are often run
-// right after a pause.
+// datedOutset returns the baseline for detecting a request to pause, like outset, but for a step that cannot be undone.
+// A slow read of the fencing lock may already include a pause that was requested after the command began. So after a
+// slow read, a pause counts as new unless it is dated more than slack before the command began. Only `rollout commit`
+// uses any slack, since other commands are often run right after a pause.
 func (c *Client) datedOutset(ctx context.Context, p *Plan, slack time.Duration) *Claim {
 	began := time.Now()
 	if seen := c.outset(ctx, p); time.Since(began) < c.timeout || seen.Seen.Before(began.Add(-slack)) {
@@ -207,14 +208,15 @@ func (c *Client) datedOutset(ctx context.Context, p *Plan, slack time.Duration) 
 	return &Claim{}
 }
 
-// pausedSince reports whether a pause was requested between the claim earlier and c. It is false if earlier is nil.
+// pausedSince reports whether a pause was requested between two states of the fencing lock, earlier and c. It is false
+// if earlier is nil.
 func (c *Claim) pausedSince(earlier *Claim) bool {
 	return earlier != nil && c.Paused && (!earlier.Paused || c.holder() != earlier.holder())
 }
 
 // mayHidePause reports whether a pause, followed by another controller that cleared the Paused flag, could have
-// happened between the claim earlier and c. Each of those raises the epoch, except for the first pause of a held claim.
-// It is false if earlier is nil or unknown.
+// happened between two states of the fencing lock, earlier and c. Each of those raises the epoch, except for the first
+// pause of a held lock. It is false if earlier is nil or unknown.
 func (c *Claim) mayHidePause(earlier *Claim) bool {
 	return earlier != nil && earlier.Epoch > 0 && (c.Epoch > earlier.Epoch+1 || earlier.Held && c.Epoch > earlier.Epoch)
 }
@@ -231,8 +233,8 @@ func (c *Client) rivals(ctx context.Context) []string {
 	return nil
 }
 
-// swapClaim replaces the claim last with next. It fails if the claim (the fencing lock) has changed hands or had
-// another heartbeat since last was read.
+// swapClaim takes the fencing lock by compare-and-swap from the state last to next. It fails if the lock has changed
+// hands or had another heartbeat since last was read.
 func (c *Client) swapClaim(ctx context.Context, last, next Claim) (Claim, error) {
 	next.Beat, next.Seen, next.Working = last.Beat, time.Now().UTC(), withJoining(nil, last.joining())
 	h, err := c.submit(ctx, command{Op: opTake, holder: holder{Epoch: last.Epoch}, Claim: next})
@@ -303,8 +305,8 @@ func (d *driver) keepBeating(ctx context.Context) {
 	}
 }
 
-// beat applies change to the claim, and sends it as a heartbeat. It returns once the fleet directory has recorded it,
-// which the directory does only while this controller still holds the fencing lock.
+// beat applies change to the controller's record in the fencing lock, and sends it as a heartbeat. It returns once the
+// fleet directory has recorded it, which the directory does only while this controller still holds the fencing lock.
 func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	d.mu.Lock()
 	change(&d.claim)
@@ -368,15 +370,15 @@ func (d *driver) lastChanceToPause(ctx context.Context) error {
 	return cmp.Or(d.confirm(ctx), d.paused())
 }
 
-// inherited returns the hosts of the wave that the claim records. Until this controller begins a wave, that is the
-// previous controller's wave.
+// inherited returns the hosts of the wave that the fencing lock records. Until this controller begins a wave, that is
+// the previous controller's wave.
 func (d *driver) inherited() []afloat.HostID {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return slices.Clone(d.claim.Hosts)
 }
 
-// emit reports a step to the caller's onEvent. It also records the host's phase in the claim (the fencing lock), where
+// emit reports a step to the caller's onEvent. It also records the host's phase in the fencing lock's record, where
 // status shows it.
 func (d *driver) emit(e Event) {
 	d.mu.Lock()
@@ -399,9 +401,9 @@ func (d *driver) emit(e Event) {
 	}
 }
 
-// PauseRollout asks the controller to stop, and waits until it has. A host that is restarting finishes its restart,
-// and copies are paused. Running the command again resumes the work. PauseRollout also stops a repair, or any other
-// change of hosts. A command that has been planned or begun, but holds no claim yet, ends with [ErrPaused].
+// PauseRollout asks the controller to stop, and waits until it has. A host that is restarting finishes its restart, and
+// copies are paused. Running the command again resumes the work. PauseRollout also stops a repair, or any other change
+// of hosts. A command that has been planned or begun, but does not hold the fencing lock yet, ends with [ErrPaused].
 //
 // If the controller is still at work after ten times [ClientOptions.Patience], PauseRollout fails, but the request
 // stays in force.
@@ -432,7 +434,7 @@ func (c *Client) PauseRollout(ctx context.Context) error {
 // makes any takeover or commit that is in flight fail. It normally raises the epoch, because the Paused flag is one bit
 // that an earlier pause may have left set.
 //
-// A silent controller may only be stalled, and needs its claim to finish restarting a host. So the first pause of a
+// A silent controller may only be stalled, and needs the lock to finish restarting a host. So the first pause of a
 // rollout, rollback or rolling restart, none of which is irreversible, only adds a heartbeat.
 func (c Claim) sealOfPause(before *Claim) command {
 	keeps := c.Held && slices.Contains([]string{actionForward, actionBack, actionRestart}, c.Action) && c.pausedSince(before)

@@ -14,27 +14,32 @@ import (
 // an operator reopens them. A closure is a short text that says what is closed. Package move implements this
 // interface.
 type Closures interface {
-	// Closed returns the closure of each group that this host leads, and that has one. It must not block.
+	// Closed describes the slots and messages that a forced recovery has put on hold, for each group that this host
+	// leads and that has any. It must not block.
 	Closed() map[afloat.GroupID]string
-	// Closure reads any group's closure linearizably. It is "" if nothing is closed.
+	// Closure reads linearizably a description of the slots and messages that a forced recovery has put on hold in a
+	// group. It is "" if there are none.
 	Closure(ctx context.Context, group afloat.GroupID) (string, error)
-	// Reopen ends a closure. It fails with [ErrRefused] if the group's closure is no longer the given one.
+	// Reopen resumes the slots and messages that a forced recovery has put on hold. It fails with [ErrRefused] if
+	// closure no longer describes them.
 	Reopen(ctx context.Context, group afloat.GroupID, closure string) error
 }
 
-// reopenRequest asks for a group to be reopened. If Closure is empty, it changes nothing, and the reply has the group's
-// current closure.
+// reopenRequest asks a group to resume the slots and messages that a forced recovery has put on hold, which Closure
+// describes. If Closure is empty, the request changes nothing, and the reply has the current description.
 type reopenRequest struct {
 	Group   afloat.GroupID `json:"group"`
 	Closure string         `json:"closure,omitzero"`
 }
 
-// Closure says what a forced recovery has closed in a group, or returns "" if nothing is closed. See docs/building/kit-operations.md.
+// Closure says which of a group's slots and messages are on hold because a forced recovery may have lost part of them,
+// or returns "" if none are. See docs/building/kit-operations.md.
 func (c *Client) Closure(ctx context.Context, group afloat.GroupID) (string, error) {
 	return c.reopen(ctx, reopenRequest{Group: group})
 }
 
-// Reopen has a group serve what a forced recovery has closed, without the data that is lost. closure is what [Client.Closure] has returned.
+// Reopen has a group serve the slots and messages that a forced recovery has put on hold, without the data that is
+// lost. closure is what [Client.Closure] has returned.
 func (c *Client) Reopen(ctx context.Context, group afloat.GroupID, closure string) error {
 	if closure == "" {
 		return nil
@@ -84,7 +89,7 @@ func (a *Agent) serveReopen(r *http.Request) (any, error) {
 	return answer, err
 }
 
-// ClosedGroups returns the groups whose leaders report a closure, in order.
+// ClosedGroups returns the groups in which a forced recovery has put slots or messages on hold, in order.
 func (c *Client) ClosedGroups(ctx context.Context) ([]afloat.GroupID, error) {
 	s, err := c.surveyAll(ctx)
 	if err != nil {
@@ -101,7 +106,7 @@ func (s *survey) closed() map[afloat.GroupID]string {
 	return closed
 }
 
-// closures returns a line of status for each closure, with the groups that have it.
+// closures returns lines of status that say what forced recoveries have put on hold, and in which groups.
 func (s *survey) closures() (lines []string) {
 	closed, groups := s.closed(), map[string][]afloat.GroupID{}
 	for _, group := range sortedKeys(closed) {

@@ -25,7 +25,7 @@ type OpenCommand struct {
 	Driver  string        `json:"driver"`
 	Host    afloat.HostID `json:"host"`
 	Release string        `json:"release"`
-	// Boot identifies the run of the host that the command is to stop, or is 0 if the host was down.
+	// Boot identifies the start of the host's process that the command is to stop, or is 0 if the host was down.
 	Boot uint64 `json:"boot,string"`
 }
 
@@ -51,8 +51,8 @@ func (s *survey) threat(commands []OpenCommand, groups []Placement) error {
 	return nil
 }
 
-// strays returns the restart commands whose controller no longer holds the claim (the fencing lock), so that nobody is
-// waiting for their outcome.
+// strays returns the restart commands whose controller no longer holds the fencing lock, so that nobody is waiting for
+// their outcome.
 func (c *Claim) strays() []OpenCommand {
 	if c == nil {
 		return nil
@@ -69,8 +69,8 @@ func (d *driver) closeCommands(over func(OpenCommand) bool) []OpenCommand {
 	return slices.DeleteFunc(slices.Clone(d.claim.Commands), func(c OpenCommand) bool { return c.Driver == d.claim.Driver })
 }
 
-// commandRestart records the operator's restart command in the claim (the fencing lock), and runs it. The caller must
-// call seen once it sees that the host has restarted.
+// commandRestart records the operator's restart command in the fencing lock's state, and runs it. The caller must call
+// seen once it sees that the host has restarted.
 func (j *hostJob) commandRestart(ctx context.Context, goal Goal, boot uint64) (seen func(), err error) {
 	j.mu.Lock()
 	open := OpenCommand{Driver: j.claim.Driver, Host: j.id, Release: goal.name(), Boot: boot}
@@ -78,8 +78,8 @@ func (j *hostJob) commandRestart(ctx context.Context, goal Goal, boot uint64) (s
 	j.mu.Unlock()
 	seen = func() { j.closeCommands(func(c OpenCommand) bool { return c == open }) }
 
-	// Both the safety check and the confirmation of the claim must be recent, and either can be slow, so repeat until
-	// both are.
+	// Both the safety check and the confirmation that this controller holds the fencing lock must be recent, and either
+	// can be slow, so repeat until both are.
 	err = retry(ctx, j.patience, func() error {
 		if err := j.lookAgain(ctx, j.report == nil); err != nil {
 			return final(err)

@@ -12,11 +12,12 @@ import (
 
 // Commit records the operator's decision to make a rollout final.
 //
-// It excludes an old release only by raising a level that the release cannot read. The old backend's files are
+// It excludes an old release only by raising a feature level that the release cannot read. The old backend's files are
 // deleted, and that backend is not used again unless a later rollout goes there.
 type Commit struct {
 	Goal Goal `json:"goal"`
-	// Levels are what the groups of each kind are raised to. No later commit lowers them.
+	// Levels has the feature level to which the groups of each state machine type are raised. No later commit lowers
+	// them.
 	Levels map[string]afloat.Level `json:"levels"`
 	// LeftBackends are the backends that this commit and earlier ones moved away from. Goal's backend is never among
 	// them.
@@ -25,12 +26,12 @@ type Commit struct {
 
 // Abilities are what a release can do, as a host that ran it reported.
 type Abilities struct {
-	// Supports is the highest feature level that it can read, for each kind.
+	// Supports is the highest feature level that it can read, for each type of state machine.
 	Supports map[string]afloat.Level `json:"supports"`
 	Backends []string                `json:"backends"`
 }
 
-// level returns the committed level for the groups of a kind. c may be nil.
+// level returns the feature level that the fleet has committed to for a type of state machine. c may be nil.
 func (c *Commit) level(kind string) afloat.Level {
 	if c == nil {
 		return backend.FirstLevel
@@ -38,7 +39,8 @@ func (c *Commit) level(kind string) afloat.Level {
 	return c.Levels[kind].Join(backend.FirstLevel)
 }
 
-// admits reports whether a release that supports these levels can read what is committed. c may be nil.
+// admits reports whether a release that supports these feature levels can read the data of a fleet with this commit. c
+// may be nil.
 func (c *Commit) admits(supports map[string]afloat.Level) bool {
 	for kind, level := range supports {
 		if !level.Covers(c.level(kind)) {
@@ -57,13 +59,14 @@ func (d *Directory) leftBackend(name string) bool {
 	return d.Commit != nil && slices.Contains(d.Commit.LeftBackends, name)
 }
 
-// leftBehind reports whether a host runs a release, or serves from a backend, that a commit has left behind.
+// leftBehind reports whether a host runs a release, or serves from a backend, that a committed rollout has moved the
+// fleet away from.
 func (d *Directory) leftBehind(r *Report) bool {
 	return !d.Commit.admits(r.Supports) || d.leftBackend(r.Storage.Authority)
 }
 
-// allows returns an error if a commit has ruled out g's release or backend. Either may be "". A release that no rollout
-// has recorded passes this check; if it is too old, each store refuses it.
+// allows returns an error if a committed rollout has ruled out g's release or backend. Either may be "". A release that
+// no rollout has recorded passes this check; if it is too old, each store refuses it.
 func (d *Directory) allows(g Goal) error {
 	switch {
 	case !d.Commit.admits(d.abilitiesOf(g).Supports):
@@ -76,7 +79,7 @@ func (d *Directory) allows(g Goal) error {
 	return nil
 }
 
-// abilities returns the levels and backends that are supported by each program that some host runs.
+// abilities returns the feature levels and backends that are supported by each program that some host runs.
 func (s *survey) abilities() map[string]Abilities {
 	releases := map[string]Abilities{}
 	for _, id := range sortedKeys(s.reports) {
@@ -85,7 +88,8 @@ func (s *survey) abilities() map[string]Abilities {
 	return releases
 }
 
-// newCommit returns the commit of a fleet whose hosts are all at the goal. open may be nil.
+// newCommit returns the record that makes a rollout final, for a fleet whose hosts all run the goal's release and
+// backend. open is the open rollout, or nil.
 func (s *survey) newCommit(goal Goal, open *Ends) *Commit {
 	c := &Commit{Goal: goal, Levels: s.commonLevels()}
 	left := slices.Clone(cmp.Or(s.dir.Commit, &Commit{}).LeftBackends)
@@ -102,7 +106,8 @@ func (s *survey) newCommit(goal Goal, open *Ends) *Commit {
 	return c
 }
 
-// commonLevels returns, for each kind, the highest feature level that every host which runs it supports.
+// commonLevels returns, for each type of state machine, the highest feature level that every host which runs it
+// supports.
 func (s *survey) commonLevels() map[string]afloat.Level {
 	levels := map[string]afloat.Level{}
 	for _, h := range s.dir.Hosts {
@@ -114,9 +119,9 @@ func (s *survey) commonLevels() map[string]afloat.Level {
 	return levels
 }
 
-// outgrewCommit reports whether all hosts have moved past the last commit without a rollout: they share another release
-// or backend, or they all support a higher feature level than was committed. That happens after a manual upgrade, or
-// when the file behind a release's name was replaced.
+// outgrewCommit reports whether all hosts have moved past the last committed rollout without a new one: they share
+// another release or backend, or they all support a higher feature level than was committed. That happens after a
+// manual upgrade, or when the file behind a release's name was replaced.
 func (s *survey) outgrewCommit() bool {
 	last := s.dir.Commit
 	for _, id := range s.present() {
@@ -135,8 +140,8 @@ func (s *survey) outgrewCommit() bool {
 	return false
 }
 
-// uncommitted returns the hosts that have moved past the last commit without a rollout, to another release or backend,
-// or to a build with higher levels.
+// uncommitted returns the hosts that have moved past the last committed rollout without a new one, to another release
+// or backend, or to a build with higher feature levels.
 func (s *survey) uncommitted() (hosts []afloat.HostID) {
 	last := s.dir.Commit
 	for _, id := range sortedKeys(s.reports) {
@@ -167,7 +172,8 @@ func (s *survey) couldRaise() bool {
 	return false
 }
 
-// pinned returns the hosts whose store's floor is above the committed level. They cannot be rolled back.
+// pinned returns the hosts that cannot be rolled back, because their stores already require a higher feature level than
+// the fleet has committed to.
 func (s *survey) pinned() []afloat.HostID {
 	var hosts []afloat.HostID
 	for _, id := range sortedKeys(s.reports) {
@@ -181,9 +187,9 @@ func (s *survey) pinned() []afloat.HostID {
 	return hosts
 }
 
-// foundingLevel returns the floor that a host's store gets merely by bootstrapping a group of a kind, which does not
-// prevent a rollback. It returns zero if the program on which the host began the open rollout is known not to support
-// that feature level.
+// foundingLevel returns the feature level that a host's store requires merely because it has bootstrapped a group of
+// this state machine type. That level does not prevent a rollback. It returns zero if the program on which the host
+// began the open rollout is known not to support that feature level.
 func (s *survey) foundingLevel(id afloat.HostID, kind string) afloat.Level {
 	level := s.reports[id].FoundsAt[kind]
 	if open := s.dir.Rollout; open != nil {

@@ -12,10 +12,10 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A kind may write different snapshots of equal states, as when it iterates over a Go map. If the state is small, most
-// replicas can then agree by chance, so that one seems to have diverged. A really wrong state stays wrong, though. So a
-// difference between states counts only if more than three quarters of repeated checksums show exactly the same
-// difference. Large states take long to hash and do not agree by chance, so they get fewer repeats.
+// A state machine may write different snapshots of equal states, as when it iterates over a Go map. If the state is
+// small, most replicas can then agree by chance, so that one seems to have diverged. A really wrong state stays wrong,
+// though. So a difference between states counts only if more than three quarters of repeated checksums show exactly the
+// same difference. Large states take long to hash and do not agree by chance, so they get fewer repeats.
 const (
 	mostChecksums, fewestChecksums = 12, 3
 	repeatTime                     = 3 * time.Second
@@ -29,14 +29,14 @@ type comparison struct {
 	state, results verdict
 	index          uint64
 	trails         trails
-	// scattered means that replicas which all run the old build, or the only build, have different states, with no
-	// reference state among them.
+	// scattered means that replicas which all run the old build, or the only build, have different states, and none of
+	// those states can be taken as the right one.
 	scattered bool
 	// doubtful means that a replica was busy with a snapshot, and that its checksum might have changed the verdict.
 	doubtful bool
 	// complete means that every member has taken part.
 	complete bool
-	// entries is how many log entries the subject's replica has applied commands from since it started.
+	// entries is how many log entries the replica of the host under test has applied commands from since it started.
 	entries uint64
 }
 
@@ -64,8 +64,8 @@ func (c *comparison) String() string {
 	return text
 }
 
-// discountChance changes a difference to "incomparable" if, in another group of the same kind, replicas of a single
-// build also differ. The kind's output then varies by chance, so the difference proves nothing.
+// discountChance changes a difference to "incomparable" if, in another group of the same state machine type, replicas
+// of a single build also differ. That state machine's output then varies by chance, so the difference proves nothing.
 func discountChance(all []*comparison) {
 	states, results := map[string]bool{}, map[string]bool{}
 	for _, c := range all {
@@ -88,9 +88,10 @@ type comparer struct {
 	subject afloat.HostID
 	// persistence is how long a failing checksum is retried.
 	persistence time.Duration
-	// returned lists the hosts that are known to have run the new build, whatever they report: see [panel].
+	// returned lists the hosts that are known to have run the new build, whatever they report, so that their states are
+	// not taken as the old build's. See [panel].
 	returned []afloat.HostID
-	// skipsProbation leaves out the replicas of hosts that are on probation (with a state that is not yet verified).
+	// skipsProbation leaves out the replicas of hosts that are on probation, whose new build is not yet trusted.
 	skipsProbation bool
 
 	mu sync.Mutex
@@ -104,7 +105,7 @@ func (c *Client) comparerFor(subject afloat.HostID) *comparer {
 	return &comparer{Client: c, subject: subject, persistence: c.patience, builds: map[afloat.HostID]string{}, silent: map[afloat.HostID]bool{}}
 }
 
-// errAlone means that no replica but the subject's has given a checksum.
+// errAlone means that no replica but that of the host under test has given a checksum.
 var errAlone = errors.New("no other replica gives a checksum")
 
 // compare compares a group's replicas, and repeats that as often as is needed to be sure of a difference. lead is a

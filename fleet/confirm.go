@@ -9,12 +9,12 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A survey cannot prove that a group's members match the fleet directory. It may have missed the leader, and a leader
-// that it found may be deposed, or show a membership change that is never committed. So a quorum of the group has to
-// confirm the members.
+// Polling the hosts cannot prove that a group's members match the fleet directory. A poll may have missed the leader,
+// and a leader that it found may be deposed, or show a membership change that is never committed. So a quorum of the
+// group has to confirm the members.
 
 // confirmTime is how long to wait for a leader of a group that has no data to copy. It allows for several elections, or
-// for two surveys that wait for a silent host.
+// for two polls of the fleet that wait for a silent host.
 const confirmTime = 10 * time.Second
 
 // confirmMembers returns the groups whose committed members differ from their placements. The error names the groups
@@ -81,9 +81,9 @@ func (c *Client) confirmedLeads(ctx context.Context, s *survey, groups []afloat.
 // nothingLeftOf reports whether only hosts in dead could still have a replica of a group. No quorum will ever confirm
 // such a group's members, and it depends on no host.
 //
-// An empty folder may just be an unmounted volume, so the group's own hosts must be on accepted stores. A silent host
-// outside the group's placement may still be a voter, or have been one, so it must be declared dead. It is not enough
-// that it is being removed.
+// An empty folder may just be an unmounted volume, so the group's own hosts must be on stores that an operator has
+// confirmed. A silent host outside the group's placement may still be a voter, or have been one, so it must be declared
+// dead. It is not enough that it is being removed.
 func (d *driver) nothingLeftOf(ctx context.Context, s *survey, p Placement, dead []afloat.HostID) bool {
 	if !p.Founded || s.leads[p.Group] != nil || len(s.unaccepted(p.Hosts)) > 0 || len(except(sortedKeys(s.down), dead...)) > 0 {
 		return false

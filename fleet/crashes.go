@@ -59,9 +59,10 @@ func (r *roller) watch(report *Report) {
 	}
 }
 
-// crashed returns an error if a survey shows that a watched host has crashed. A host that has a different store, or
-// that someone put on another program, has not crashed. It is no longer watched, and is rolled again. Only a supervisor
-// can tell a change of program from a crash, so with a restart command such a change counts as a crash.
+// crashed returns an error if the reports in s show a crash of a host that the rollout has already changed, and so
+// watches. A host that has a different store, or that someone put on another program, has not crashed. It is no longer
+// watched, and is rolled again. Only a supervisor can tell a change of program from a crash, so with a restart command
+// such a change counts as a crash.
 func (r *roller) crashed(s *survey) error {
 	r.probation.mu.Lock()
 	defer r.probation.mu.Unlock()
@@ -81,7 +82,7 @@ func (r *roller) crashed(s *survey) error {
 	return nil
 }
 
-// blame records in the claim (the fencing lock) that the run halts because of this host. The operator then knows of the
+// blame records in the fencing lock's state that the rollout halts because of this host. The operator then knows of the
 // failure, so the next run may try the host again.
 func (d *driver) blame(id afloat.HostID) {
 	d.mu.Lock()
@@ -105,8 +106,8 @@ func (r *roller) watched() map[afloat.HostID]*Report {
 	return maps.Clone(r.probation.reports)
 }
 
-// awaitSurvivors waits until every watched host has answered and has not crashed. A silent host is an error, unless the
-// run can continue without it (see survives).
+// awaitSurvivors waits until every host that the rollout has already changed has answered and has not crashed. A silent
+// host is an error, unless the rollout can continue without it (see survives).
 func (r *roller) awaitSurvivors(ctx context.Context) error {
 	dead := r.deaths.hosts()
 	silent := append(except(sortedKeys(r.watched()), dead...), dead...)
@@ -129,8 +130,8 @@ func (r *roller) awaitSurvivors(ctx context.Context) error {
 	return nil
 }
 
-// glanceAtSurvivors checks for crashes before a host's turn, at most once every watchGap. A wave may take hours, so
-// checking only between waves is not enough.
+// glanceAtSurvivors checks, before the next host is updated, whether an updated host has crashed. It does so at most
+// once every watchGap. A wave may take hours, so checking only between waves is not enough.
 func (r *roller) glanceAtSurvivors(ctx context.Context) error {
 	r.probation.mu.Lock()
 	due := time.Since(r.probation.looked) >= watchGap
@@ -141,8 +142,8 @@ func (r *roller) glanceAtSurvivors(ctx context.Context) error {
 	return r.awaitSurvivors(ctx)
 }
 
-// failedNote names the store's note that holds [Options.Failed], after a line with the identity of the program that
-// received it.
+// failedNote is the key under which the store saves the name of a release that has failed on this host
+// ([Options.Failed]). The value begins with a line that identifies the program which saved it.
 const failedNote = "failed"
 
 // recallFailure saves [Options.Failed] in the store, or loads it from there, so that the failure is remembered even if
@@ -210,13 +211,13 @@ func (c course) earlierCrash(open *Ends, r *Report) error {
 	return nil
 }
 
-// triesAgain reports whether the operator has named only hosts that fell back from the goal's program. Other hosts that
-// fell back then do not block the run.
+// triesAgain reports whether the operator has named only hosts whose supervisors went back to the old program because
+// the new one failed. Other hosts that fell back then do not block the rollout.
 func (s *survey) triesAgain(c course) bool {
 	return len(c.only) > 0 && !slices.ContainsFunc(c.only, func(id afloat.HostID) bool { return !s.reports[id].fellBack(c.goal) })
 }
 
-// culprits returns the hosts whose failure halted the claim's controller. c may be nil.
+// culprits returns the hosts whose failure halted the last holder of this fencing lock. c may be nil.
 func (c *Claim) culprits() []afloat.HostID {
 	if c == nil {
 		return nil

@@ -13,10 +13,10 @@ import (
 )
 
 // Among a hundred machines, one is always several times slower than the rest. If each wave waited for its last host, a
-// rollout would take as long as if all hosts were that slow. So in a forward rollout without a soak, the next wave
-// begins when all but a tenth of the current wave is done. A host that shares a group with a straggler waits for it.
-// The hosts that are being worked on therefore never share a group, and the claim lists all of them. See
-// journal/design/stragglers.md.
+// rollout would take as long as if all hosts were that slow. So in a forward rollout with no observation period between
+// waves, the next wave begins when all but a tenth of the current wave is done. A host that shares a group with a
+// straggler waits for it. The hosts that are being worked on therefore never share a group, and the fencing lock lists
+// all of them. See journal/design/stragglers.md.
 
 // stragglerShare sets how many hosts may be unfinished when the next wave begins: one in every stragglerShare.
 const stragglerShare = 10
@@ -30,14 +30,15 @@ type crew struct {
 	turns map[afloat.HostID]*turn
 }
 
-// turn is one host's entry in a crew.
+// turn tracks the update of one host during a rollout's wave.
 type turn struct {
 	job *hostJob
-	// after has the turns of the host's peers that were unfinished when its wave began. The host waits for them.
+	// after has the updates of the host's peers that were unfinished when its wave began. The host waits for them.
 	after []*turn
-	// inHand means that the host no longer waits for any turn in after. The crew's lock guards it.
+	// inHand means that the host no longer waits for a peer from an earlier wave, and so may be restarted. The crew's
+	// lock guards it.
 	inHand bool
-	// heldUp means that the turn was postponed because of a dead host. It may be read once ended is closed.
+	// heldUp means that the host's update was postponed because of a dead host. It may be read once ended is closed.
 	heldUp bool
 	ended  chan struct{}
 }
@@ -46,7 +47,7 @@ func newCrew(limit int) *crew {
 	return &crew{slots: make(chan struct{}, limit), turns: map[afloat.HostID]*turn{}}
 }
 
-// admit adds a turn to the crew for each host of a wave.
+// admit registers each host of a wave as unfinished, and returns the record that tracks each host's update.
 func (c *crew) admit(r *roller, wave []afloat.HostID) (turns []*turn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -79,8 +80,8 @@ func (c *crew) end(t *turn) {
 	close(t.ended)
 }
 
-// runWave records waves[0] in the claim (the fencing lock), and takes its hosts through their steps. It returns early,
-// with no hosts, if it leaves stragglers behind. Otherwise it waits for the whole crew, and returns the hosts of the
+// runWave records waves[0] in the fencing lock's state, and takes its hosts through their steps. It returns early, with
+// no hosts, if it leaves stragglers behind. Otherwise it waits for every unfinished host, and returns the hosts of the
 // wave that were not postponed because of a dead host.
 func (r *roller) runWave(ctx context.Context, c *crew, number int, waves [][]afloat.HostID) (taken []afloat.HostID, err error) {
 	turns, next := c.admit(r, waves[0]), slices.Concat(waves[1:min(2, len(waves))]...)
@@ -121,8 +122,9 @@ func (r *roller) runWave(ctx context.Context, c *crew, number int, waves [][]afl
 	return taken, err
 }
 
-// takeTurn rolls one host. The caller must hold a slot, which takeTurn releases. After a host fails, no other host
-// begins a step, but none is canceled, so a restart in progress is completed.
+// takeTurn updates one host. The caller must hold one of the tokens in c.slots that limit concurrency, which takeTurn
+// releases. After a host fails, no other host begins a step, but none is canceled, so a restart in progress is
+// completed.
 func (r *roller) takeTurn(ctx context.Context, c *crew, t *turn) error {
 	defer c.end(t)
 	leaveSlot, id := sync.OnceFunc(func() { <-c.slots }), t.job.id

@@ -14,23 +14,24 @@ import (
 
 // A host that dies during a rollout or a rolling restart delays only the hosts that share a group with it. The
 // controller continues with the others. Since it holds the fencing lock, it also does the automatic repair: between
-// waves and during a soak, it rebuilds the dead host's replicas on other hosts when that is due. It then plans the
-// waves again, because those hosts have new peers. None of this relaxes any check before a restart.
+// waves and during an observation period, it rebuilds the dead host's replicas on other hosts when that is due. It then
+// plans the waves again, because those hosts have new peers. None of this relaxes any check before a restart.
 //
 // The new build may be what killed the host. So a death on the new build halts the run, unless the host would have
 // reported a crash, and most hosts on that build are alive. See journal/design/dead-hosts-in-rollouts.md.
 
-// errHeldUp marks a host whose turn is postponed, because it or one of its peers is dead.
+// errHeldUp marks a host whose update is postponed, because it or one of its peers is dead.
 var errHeldUp = errors.New("held up")
 
-// deaths is a run's record of the hosts that have died. A rollback has its own rules: see absence.go.
+// deaths is the controller's record of the hosts that have died during a rollout or a rolling restart. A rollback has
+// its own rules: see absence.go.
 type deaths struct {
 	sync.Mutex
 	since map[afloat.HostID]time.Time // when each host was declared dead; a host is removed when it answers again
 	times map[afloat.HostID]int       // how often each host has been declared dead
-	// onGoal has the dead hosts that the run had already changed.
+	// onGoal has the dead hosts that had already been given the new program or backend.
 	onGoal map[afloat.HostID]bool
-	// cause is the error with which the run halts if it cannot continue without the dead hosts. It is nil while the
+	// cause is the error with which the rollout halts if it cannot continue without the dead hosts. It is nil while the
 	// planned waves are still valid.
 	cause error
 	// waited are the hosts that have been left out of a wave.
@@ -51,9 +52,9 @@ func (d *deaths) hosts() []afloat.HostID {
 // silent, its machine is gone.
 func (r *Report) showsCrashes() bool { return r.KnowsCrashes || r.Program != "" }
 
-// survives reports whether the run can continue without the silent hosts instead of halting with cause, and if so
+// survives reports whether the rollout can continue without the silent hosts instead of halting with cause, and if so
 // records them as dead. changed, unless nil, is the last report of a silent host that may have been given the goal's
-// program or backend during its current turn.
+// program or backend in the update that is under way.
 func (r *roller) survives(ctx context.Context, silent []afloat.HostID, changed *Report, cause error) bool {
 	goesOn := (r.course.action == actionForward || r.course.action == actionRestart) && len(r.course.only) == 0
 	if !goesOn || len(silent) == 0 || ctx.Err() != nil || r.interrupted() != nil || r.hasBlamed() ||
@@ -240,13 +241,13 @@ func (r *roller) planWithout(s *survey, dead []afloat.HostID) (waves [][]afloat.
 }
 
 // isRemnant reports whether a wave consists only of postponed hosts, and more than ten times as many hosts are done.
-// Such a wave gets no soak of its own.
+// Such a wave gets no observation period of its own.
 func (r *roller) isRemnant(wave []afloat.HostID) bool {
 	return len(except(wave, sortedKeys(r.deaths.waited)...)) == 0 && 10*len(wave) < len(r.watched())
 }
 
-// soak is [roller.soak] for the canary. It then reloads the canary's groups and peers, which a repair during the soak
-// may have changed.
+// soak runs the observation period after the canary's update: see [roller.soak]. It then reloads the canary's groups
+// and peers, which a repair may have changed meanwhile.
 func (j *hostJob) soak(ctx context.Context, lastWave []afloat.HostID) error {
 	err := j.roller.soak(ctx, lastWave)
 	now := j.jobFor(j.id)

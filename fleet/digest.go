@@ -10,9 +10,10 @@ import (
 // tag returns a digest of a copy of the directory, as an HTTP entity tag. The version alone cannot identify a copy,
 // since recoveries are added to it without a new version.
 //
-// The tag is weak. The outline and the full draft have the same tag. So do all versions of a bootstrap that differ only
-// in which groups are marked as bootstrapped. That is safe because no host routes clients before the last mark, and a
-// host reads the directory linearizably before it bootstraps a group.
+// The tag is weak. Before the bootstrap, the copies made from the cluster file have the same tag with or without their
+// groups. So do all versions of a bootstrap that differ only in which groups are marked as bootstrapped. That is safe
+// because no host routes clients before the last mark, and a host reads the directory linearizably before it bootstraps
+// a group.
 func (d *Directory) tag() string {
 	frame, groups := d.frame(), d.Groups
 	if d.Version == 0 {

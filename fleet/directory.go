@@ -23,8 +23,8 @@ type Directory struct {
 	// Version grows with every change. It is 0 for the draft that is made from the cluster file before the bootstrap,
 	// which has only the hosts' addresses.
 	Version uint64 `json:"version"`
-	// Cluster is the cluster's name. ClusterID and Incarnation, which is that of the fleet directory's own group, name
-	// the log that this directory came from.
+	// Cluster is the cluster's name. ClusterID and Incarnation identify the Raft log that this directory came from.
+	// Incarnation changes with each forced recovery of the directory's own group.
 	Cluster     string             `json:"cluster"`
 	ClusterID   afloat.ClusterID   `json:"cluster_id,omitzero"`
 	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
@@ -40,8 +40,8 @@ type Directory struct {
 	// Ancestries record, in order, which earlier recoveries each recovery knew of. They spread between the hosts'
 	// copies of the fleet directory, and are not in its log.
 	Ancestries []Ancestry `json:"ancestries,omitempty"`
-	// Announced has what each host last said of itself. It spreads between the hosts' copies of the fleet directory,
-	// and is not in its log.
+	// Announced has each host's latest gossip about its own zone and groups. It spreads between the hosts' copies of
+	// the fleet directory, and is not in its log.
 	Announced map[afloat.HostID]Announcement `json:"announced,omitempty"`
 	// Policy is how groups are placed, and Replicas is how many a new group gets.
 	Policy   Policy `json:"policy,omitzero"`
@@ -55,15 +55,15 @@ type Directory struct {
 	Pending []Placement `json:"pending,omitempty"`
 	// ReadOnly has, for each host with read-only replicas, their groups in order. No [Placement] names them.
 	ReadOnly map[afloat.HostID][]afloat.GroupID `json:"read_only,omitempty"`
-	// Rollout is the open rollout. It is nil before the first, and from each commit until the next rollout.
+	// Rollout has the start and the goal of the rollout that is not yet committed, or is nil if there is none.
 	Rollout *Ends `json:"rollout,omitempty"`
 	// Restart is nil unless a rolling restart is unfinished.
 	Restart *RollingRestart `json:"restart,omitempty"`
-	// Commit is nil until the operator first commits.
+	// Commit records the last rollout that the operator has made final. It is nil until the first such commit.
 	Commit *Commit `json:"commit,omitempty"`
 	// Releases has the programs that hosts have run in a rollout or at a commit: each by its name, and again by its name and build, as in [Goal.Release].
 	Releases map[string]Abilities `json:"releases,omitempty"`
-	// Extensions has what later builds have added.
+	// Extensions holds fields that later builds have added, which this build preserves without understanding them.
 	Extensions Extensions `json:"extensions,omitempty"`
 }
 
@@ -186,7 +186,8 @@ func (d *Directory) next() *Directory {
 	return &next
 }
 
-// knowing returns the next version of d, with the abilities of the given releases added to Releases.
+// knowing returns the next version of d, with the supported feature levels and backends of the given releases added to
+// Releases.
 func (d *Directory) knowing(releases map[string]Abilities) *Directory {
 	next := d.next()
 	next.Releases = map[string]Abilities{}

@@ -48,8 +48,9 @@ func (a answer) dismisses(id afloat.HostID) bool {
 	return errors.Is(a.err, ErrRetired) || (a.dir != nil && a.dir.isRetired(id))
 }
 
-// askAround returns the newest directory that other hosts have, or a [dismissal] if this host is retired. known may be
-// nil. The earlier answers are considered along with the new ones, except those from a host that now shows a directory.
+// askAround returns the newest directory that other hosts have, or a [dismissal] error if this host is retired. known
+// may be nil. The earlier answers are considered along with the new ones, except those from a host that now shows a
+// directory.
 func (a *Agent) askAround(known *Directory, earlier ...answer) (*Directory, error) {
 	self := a.config.ID
 	have := []*Directory{known, a.outline} // naming the outline saves a host on an empty folder from computing the full draft
@@ -115,7 +116,8 @@ func (a *Agent) witnesses(known *Directory, earlier []answer) []Host {
 	return hosts
 }
 
-// askFirst is askAround for a host that has not opened its store yet. It also reads and updates the dismissalNote.
+// askFirst asks other hosts for the newest fleet directory, and whether this host is retired, before the store is
+// opened. It also reads and updates the saved id of the peer that last called this host retired.
 func (a *Agent) askFirst(known *Directory) (*Directory, error) {
 	var earlier []answer
 	if note, err := afloat.ReadNote(a.config, dismissalNote); err == nil && len(note) > 0 {
@@ -132,8 +134,8 @@ func (a *Agent) askFirst(known *Directory) (*Directory, error) {
 	return heard, err
 }
 
-// reconsider is askAround for a running host. It stops the host if it is retired, and stops any replicas that a forced
-// recovery has replaced.
+// reconsider asks other hosts for the newest fleet directory, while this host runs. It stops the host if it is retired,
+// and stops any replicas that a forced recovery has replaced.
 func (a *Agent) reconsider(earlier ...answer) (*Directory, error) {
 	known := cmp.Or(a.offered.Load(), a.book)
 	accusations := slices.DeleteFunc(slices.Clone(earlier), func(heard answer) bool { return !heard.accuses(a.self.ID, known) })
@@ -154,8 +156,8 @@ func (a *Agent) reconsider(earlier ...answer) (*Directory, error) {
 	return newest, err
 }
 
-// checkNoted logs a failure to save the dismissalNote. It only warns, since nothing may keep a retired host from
-// stopping. A host on an empty folder has nothing to serve, and needs no note.
+// checkNoted logs a failure to save the id of the peer that called this host retired. It only warns, since nothing may
+// keep a retired host from stopping. A host on an empty folder has nothing to serve, and needs no such record.
 func (a *Agent) checkNoted(err error) {
 	if err != nil && a.client.clusterID() != 0 && a.ctx.Err() == nil {
 		a.log.Warn("what was heard of this host's retirement could not be saved, so its next start must hear it again", "err", err)

@@ -14,17 +14,19 @@ import (
 )
 
 // A dispute is a difference between a group's replicas in which it is unknown which are wrong. All of the replicas then
-// go on probation, so the group answers nothing. Each host records that in its store. A replica leaves the dispute when
-// an operator trusts or refills it, or when a later comparison finds it to be right.
+// stop answering clients (probation). Each host records that in its store. A replica leaves the dispute when an
+// operator trusts it or has it rebuilt from a peer, or when a later comparison finds it to be right.
 
-// disputedNote is the name under which the store keeps the list of the host's replicas that are in dispute.
+// disputedNote is the name under which the store keeps the list of the host's replicas that differ from their peers,
+// where it is unknown which are wrong.
 const disputedNote = "disputed"
 
-// disputePause is about how often a host compares a disputed group again, since a member that comes back may decide the
-// dispute.
+// disputePause is about how often a host compares a group again whose replicas differ with no way to tell which are
+// wrong. A member that comes back may decide that.
 const disputePause = 10 * time.Second
 
-// disputes has the groups whose replicas on this host are in dispute. The lock is held while the list changes.
+// disputes has the groups whose replicas on this host differ from their peers, where it is unknown which are wrong. The
+// lock is held while the list changes.
 type disputes struct {
 	longLock
 	groups atomic.Pointer[[]afloat.GroupID]
@@ -32,9 +34,9 @@ type disputes struct {
 
 func (d *disputes) read() []afloat.GroupID { return *d.groups.Load() }
 
-// inDispute returns the hosts whose replicas must stop answering because of a dispute. It returns none if all
-// dissenters are still on probation, and so answer nothing anyway, and the reference replicas are free of the new
-// build. So a faulty canary does not stop the replicas of the old build.
+// inDispute returns the hosts whose replicas must stop answering, because the replicas differ and it is unknown which
+// are wrong. It returns none if the dissenting replicas are all on probation, and so answer nothing anyway, and the
+// others are untouched by the new build. So a faulty canary does not stop the replicas of the old build.
 func (c *comparison) inDispute() []afloat.HostID {
 	v := c.worst()
 	if v.agreement != disputed || len(except(v.dissenters, c.unpassed...)) == 0 && !slices.ContainsFunc(v.reference, c.isTouched) {
@@ -43,8 +45,8 @@ func (c *comparison) inDispute() []afloat.HostID {
 	return sortedKeys(c.builds)
 }
 
-// loadDisputes reads the disputed groups from the store, and puts their replicas on probation. It must be called before
-// the host starts.
+// loadDisputes reads from the store the groups whose replicas differ with no way to tell which are wrong, and keeps
+// this host's replicas of them from answering. It must be called before the host starts.
 func (a *Agent) loadDisputes() {
 	var groups []afloat.GroupID
 	if data, err := afloat.ReadNote(a.config, disputedNote); err == nil && json.Unmarshal(data, &groups) != nil {
@@ -54,8 +56,8 @@ func (a *Agent) loadDisputes() {
 	a.config.ProbationGroups = slices.Concat(a.config.ProbationGroups, groups)
 }
 
-// withhold puts the groups' replicas on probation and records them as disputed if on is true, and otherwise undoes
-// both.
+// withhold, if on is true, keeps this host's replicas of the groups from answering clients, and records that they may
+// be wrong. If on is false, it undoes both.
 func (a *Agent) withhold(ctx context.Context, on bool, groups ...afloat.GroupID) error {
 	a.disputes.Lock()
 	defer a.disputes.Unlock()
@@ -84,8 +86,9 @@ func (a *Agent) obeyWithhold(on bool) action {
 	return func(ctx context.Context, o order) error { return a.withhold(ctx, on, o.Group) }
 }
 
-// heedDispute begins or ends a dispute according to this host's own comparison. setAside means that this host's replica
-// has been quarantined if it diverged.
+// heedDispute stops or resumes the answers of a group's replicas, according to whether this host's comparison found a
+// difference in which it is unknown who is wrong. setAside means that this host's replica has been quarantined if it
+// diverged.
 func (a *Agent) heedDispute(ctx context.Context, c *comparison, setAside bool) error {
 	switch v := c.worst(); {
 	case len(c.inDispute()) > 0:
@@ -111,7 +114,8 @@ func (a *Agent) absentAreSetAside(ctx context.Context, c *comparison) bool {
 	})
 }
 
-// keepJudgingDisputes periodically compares each disputed group again, until the agent stops.
+// keepJudgingDisputes periodically compares again each group that answers nothing because its replicas differ, until
+// the agent stops.
 func (a *Agent) keepJudgingDisputes() {
 	for pause := disputePause; sleep(a.ctx, pause/2+rand.N(pause)) == nil; {
 		began := time.Now()

@@ -24,7 +24,7 @@ import (
 // after restarts, until a comparison finds all members equal. Status, commits, backups, recoveries and automatic repair
 // all read this record.
 
-// divergedNote names the store's note that lists the groups whose replicas differ.
+// divergedNote is the key under which the store saves the list of groups whose replicas differ.
 const divergedNote = "diverged"
 
 // divergence has the groups whose replicas a host knows to differ.
@@ -94,7 +94,8 @@ func (a *Agent) recordDifference(ctx context.Context, differ bool, groups ...afl
 	return err
 }
 
-// reportDiverged adds to r the differing groups that the host still holds, and the kinds whose snapshots may vary.
+// reportDiverged adds to r the differing groups that the host still holds, and the state machine types whose snapshots
+// may vary.
 func (a *Agent) reportDiverged(r *Report, held []afloat.GroupStatus) {
 	for i := range a.config.Kinds {
 		if kind := &a.config.Kinds[i]; kind.SnapshotsVary {
@@ -173,7 +174,8 @@ func (s *survey) divergedWithoutDetail() []afloat.GroupID {
 	return sortedKeys(groups)
 }
 
-// snapshotsVary reports whether one of a group's hosts says that equal states of its kind need not have equal checksums.
+// snapshotsVary reports whether one of a group's hosts says that equal states of its state machine need not have equal
+// checksums.
 func (s *survey) snapshotsVary(p Placement) bool {
 	kind := s.dir.Kind
 	if lead := s.leaderOf(p.Group); lead != nil {
@@ -221,9 +223,9 @@ func (r *Replica) bytesToHash(least int64) int64 {
 	return min(max(r.SnapshotBytes+r.LogBytes, least), hashedBytes)
 }
 
-// compareAll compares the replicas of every group that has a leader, and returns the reasons that block a commit. The
-// fleet directory's group is compared only if it is known to differ. Hashing is not rate limited, so each host hashes
-// only a few groups at a time, unless they are small. compareAll stops once paused returns an error.
+// compareAll compares the replicas of every group that has a leader, and returns the reasons that block committing the
+// rollout. The fleet directory's group is compared only if it is known to differ. Hashing is not rate limited, so each
+// host hashes only a few groups at a time, unless they are small. compareAll stops once paused returns an error.
 func (c *Client) compareAll(ctx context.Context, s *survey, paused func() error) (reasons []string, err error) {
 	groups := slices.DeleteFunc(append(s.groups(), s.unlistedWithLeaders()...), func(p Placement) bool {
 		return p.Group == DirectoryGroup && s.diverged()[p.Group] == nil || s.snapshotsVary(p)

@@ -8,10 +8,12 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// There are two kinds of drain. A plain drain prepares a restart, and ends with the process. A lasting drain is saved
-// in the store. Only an operator's direct order ends it, not a restart or a controller's order.
+// A drain moves all leaderships off a host, and there are two kinds. A plain drain prepares a restart, and ends with
+// the process. A lasting drain is saved in the store. Only an operator's direct order ends it, not a restart or a
+// controller's order.
 
-// drainNote is the name of the store's note, which is empty unless the host has a lasting drain.
+// drainNote is the key under which the store records that the host must lead no group, even after a restart. The value
+// is empty otherwise.
 const drainNote = "drained"
 
 // Drain makes a host transfer its leaderships away, and take no new ones until it restarts or [Client.Undrain] is
@@ -54,14 +56,14 @@ func (a *Agent) obeyUndrain(ctx context.Context, o order) error {
 	return a.endBriefDrain(ctx)
 }
 
-// drain drains the host because of an order. Unlike the drain in yieldWithoutDirectory, it shows in reports, and does
-// not end when a directory arrives.
+// drain moves all leaderships off the host because of an order. Unlike the drain in yieldWithoutDirectory, it shows in
+// reports, and does not end when a directory arrives.
 func (a *Agent) drain(ctx context.Context) error {
 	a.yielding.Store(false)
 	return a.host.Drain(ctx)
 }
 
-// endBriefDrain ends any drain but a lasting one.
+// endBriefDrain lets the host lead again, unless an operator has ordered a drain that outlasts restarts.
 func (a *Agent) endBriefDrain(ctx context.Context) error {
 	if a.staysDrained.Load() {
 		return nil
@@ -74,7 +76,8 @@ func (a *Agent) drainIsNoted() bool {
 	return err == nil && len(note) > 0
 }
 
-// resumeDrain restores a lasting drain when the host starts. It does not wait for any leadership to move.
+// resumeDrain keeps a starting host from leading if its store records a drain that outlasts restarts. It does not wait
+// for any leadership to move.
 func (a *Agent) resumeDrain() {
 	if !a.drainIsNoted() {
 		return

@@ -21,13 +21,14 @@ import (
 const (
 	// sinceHeader names the incarnation and version that the caller has, as in sinceFormat. The reply may then be 226, with [changes].
 	sinceHeader, sinceFormat = "Afloat-Since", "%d/%d"
-	// With preferHeader set to tagOnly, the reply is 204, and has only the copy's tag.
+	// With preferHeader set to tagOnly, the reply is 204, and has only the digest of the host's copy of the fleet
+	// directory.
 	preferHeader, tagOnly = "Prefer", "return=minimal"
 	// unlessHeader holds an entity tag. A long poll keeps waiting while the host's copy has that tag.
 	unlessHeader = "Afloat-Unless"
 )
 
-// compressFromBytes is the size from which a whole copy is compressed.
+// compressFromBytes is the size from which a whole copy of the fleet directory is compressed.
 const compressFromBytes = 16 << 10
 
 // edition is a version of the fleet directory that this host has adopted. It caches the encodings and the digest, so
@@ -43,7 +44,8 @@ type edition struct {
 	outdated            chan struct{} // closed when the host adopts the next edition
 }
 
-// newEdition returns an edition of dir. whole returns the fleet directory to send to callers that ask for a whole copy.
+// newEdition returns dir as this host's current version of the fleet directory, with lazily cached encodings. whole
+// returns the fleet directory to send to callers that ask for a whole copy.
 func newEdition(dir *Directory, self afloat.HostID, whole func() *Directory) *edition {
 	e := &edition{dir: dir, founded: dir.founded(), held: dir.HeldBy(self), tag: sync.OnceValue(dir.tag), outdated: make(chan struct{})}
 	e.encoded = sync.OnceValue(func() []byte {
@@ -60,23 +62,23 @@ func newEdition(dir *Directory, self afloat.HostID, whole func() *Directory) *ed
 	return e
 }
 
-// draftEdition returns the edition that a host uses until there is a directory, so that hosts and operators can find
-// one another. The host itself uses the outline, which may be nil. Callers are sent the full draft, since a caller
-// without a cluster file may bootstrap the cluster from it. The draft's placement is computed for the first such
-// caller.
+// draftEdition returns the stand-in for the fleet directory that a host uses before the bootstrap, so that hosts and
+// operators can find one another. It is made from the cluster file. The host itself uses outline, which has no groups
+// and may be nil. Callers are sent the version with groups, since a caller without a cluster file may bootstrap the
+// cluster from it. The placement of the groups is computed for the first such caller.
 func draftEdition(c Cluster, outline *Directory, self afloat.HostID) *edition {
 	return newEdition(cmp.Or(outline, &Directory{}), self, c.draft)
 }
 
-// followedBy returns the edition (an adopted version of the directory) of dir that succeeds e, with its change index
-// updated.
+// followedBy returns the successor of e for dir, a newer version of the fleet directory. It updates the record of which
+// entries changed when, from which deltas are made.
 func (e *edition) followedBy(dir *Directory, self afloat.HostID) *edition {
 	next := newEdition(dir, self, func() *Directory { return dir })
 	next.index = e.index.following(e.dir, dir)
 	return next
 }
 
-// serveDirectory sends this host's copy: whole, as changes, or only its tag.
+// serveDirectory sends this host's copy of the fleet directory: whole, as a delta, or only its digest.
 func (a *Agent) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	e := a.awaitEdition(r)
 	a.takeSignOfLife(r)

@@ -109,8 +109,8 @@ func (g Goal) changesProgram(earlier Goal) bool {
 	return g.name() != earlier.name() || g.build() != "" && g.build() != earlier.build()
 }
 
-// openEnds returns the open rollout, or nil. In a fleet that has never had one, the
-// cluster file's first rollout counts as open and not yet begun, unless a host runs a release that it does not name.
+// openEnds returns the open rollout, or nil. In a fleet that has never had one, the cluster file's first rollout counts
+// as open and not yet begun, unless a host runs a release that it does not name.
 func (s *survey) openEnds(first *Ends) *Ends {
 	if s.dir.Rollout != nil || s.dir.Commit != nil || first == nil {
 		return s.dir.Rollout
@@ -181,7 +181,7 @@ func (s *survey) onlyMigrates(asked Goal, open *Ends) bool {
 
 // upgradesOnly prevents an accidental downgrade when the operator did not name the release. Release names have no
 // order, so a host may be moved only from a release that is known to be earlier: one on which this rollout began, or
-// one that a commit has ruled out.
+// one that a committed rollout has ruled out.
 func (s *survey) upgradesOnly(goal Goal, open *Ends) error {
 	earlier := []string{goal.name()}
 	if open != nil {

@@ -35,8 +35,9 @@ type expectations struct {
 	until map[afloat.GroupID]time.Time
 }
 
-// add starts or renews the expectation of a group. It ignores a group that was already announced but not expected,
-// since that group's replica may have been lost with a store, and its announcement must not expire.
+// add notes that this host is about to get a replica of a group, or extends the time for which it announces that. It
+// ignores a group that was already announced but not expected, since that group's replica may have been lost with a
+// store, and its announcement must not expire.
 func (e *expectations) add(group afloat.GroupID, announced bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -108,9 +109,9 @@ func (a *Agent) enlist(ctx context.Context, group afloat.GroupID, hosts []afloat
 	return missing == nil, err
 }
 
-// foundNewNote names an empty note in the store, which records that no host had announced the group when this store
-// first enlisted its voters. It is saved before the announcement. Otherwise, after a restart, the announcement would be
-// mistaken for that of a group which was lost.
+// foundNewNote returns the key of an empty record in the store. The record says that no host had announced the group
+// when this host began to create it. It is saved before this host's own announcement. Otherwise, after a restart, that
+// announcement would be mistaken for one of a group which was lost.
 func foundNewNote(group afloat.GroupID) string { return fmt.Sprint("found-new-", uint64(group)) }
 
 func (d *Directory) isAnnounced(group afloat.GroupID) bool {

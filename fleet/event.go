@@ -11,7 +11,7 @@ import (
 // Phase is what is being done to a host, or to the fleet.
 type Phase string
 
-// These are the phases of a host. In a rollback, the host is migrated before it is restarted.
+// These are the phases of a host. In a rollback, the host's storage backend is migrated before it is restarted.
 const (
 	PhaseChecking     Phase = "checking" // waiting until its groups can spare it
 	PhaseSnapshotting Phase = "snapshotting"

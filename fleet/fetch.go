@@ -14,7 +14,7 @@ import (
 type question struct {
 	// query, unless it is "", makes the request a long poll: see [Agent.awaitEdition].
 	query string
-	// base is the copy that the caller has, or nil.
+	// base is the copy of the fleet directory that the caller has, or nil.
 	base *Directory
 	// skipMarks keeps a long poll waiting through versions that only mark more groups as bootstrapped.
 	skipMarks bool
@@ -75,7 +75,7 @@ func (c *Client) request(ctx context.Context, from Host, q question) (heard answ
 	return heard, ""
 }
 
-// readCopy returns the copy that a reply carries, whole or as changes to base.
+// readCopy returns the copy of the fleet directory that a reply carries, whole or as changes to base.
 func readCopy(resp *http.Response, base *Directory, cluster string) (*Directory, error) {
 	data, err := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
 	if err != nil {
@@ -124,7 +124,8 @@ func (c *Client) hearAll(ctx context.Context, hosts []Host, have ...*Directory) 
 	return answers
 }
 
-// sharedCopies are the copies that a caller has or is fetching, by their tags. It is safe for concurrent use.
+// sharedCopies are the copies of the fleet directory that a caller has or is fetching, by their digests. It is safe for
+// concurrent use.
 type sharedCopies struct {
 	mu    sync.Mutex
 	byTag map[string]*sharedCopy
@@ -148,7 +149,8 @@ func newSharedCopies(have []*Directory) *sharedCopies {
 	return s
 }
 
-// named returns the shared copy for a tag. If first is true, the caller must fetch the copy and call settle.
+// named returns the copy of the fleet directory with the digest tag. If first is true, the caller must fetch the copy
+// and call settle.
 func (s *sharedCopies) named(tag string) (shared *sharedCopy, first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

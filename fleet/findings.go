@@ -19,7 +19,7 @@ import (
 // ErrDiffers means that a group's replicas have computed different states or results.
 var ErrDiffers = errors.New("replicas differ")
 
-// Findings are what comparisons have found in a host's groups.
+// Findings are the results of comparing a host's replicas with their peers.
 type Findings struct {
 	// Differences describes each group in which the host's replica has diverged, or in which replicas differ and none
 	// was quarantined.
@@ -48,12 +48,13 @@ func (f *Findings) add(c *comparison, settled bool) {
 type findingsBook struct {
 	mu sync.Mutex
 	Findings
-	// scattered has, for each kind, the last comparison in which replicas of one build had different states. It is kept
-	// until that group is compared again.
+	// scattered has, for each state machine type, the last comparison in which replicas of one build had different
+	// states. It is kept until that group is compared again.
 	scattered map[string]*comparison
 }
 
-// discountChance marks c as incomparable if an earlier comparison showed that the states of its kind vary by chance.
+// discountChance marks c as incomparable if an earlier comparison showed that the states of its state machine type vary
+// by chance.
 func (b *findingsBook) discountChance(c *comparison) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -155,7 +156,8 @@ func (d *Directory) differenceError(differences map[afloat.GroupID]string) error
 	return final(fmt.Errorf("%w: %s; %s", ErrDiffers, text, remedy))
 }
 
-// comparisonNotices says who is on probation, and what could not be compared.
+// comparisonNotices returns lines of status that name the hosts whose new build is not yet trusted (on probation), and
+// the groups whose replicas could not be compared.
 func (s *survey) comparisonNotices() (notices []string) {
 	var onProbation []afloat.HostID
 	uncompared := map[afloat.GroupID]bool{}

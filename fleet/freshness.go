@@ -11,31 +11,30 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A peer can fail at any moment, so a restart is safe only if the survey (the hosts' collected reports) that allowed it
-// is recent. Much can delay the restart after that survey: a slow host, a blocked terminal, the fleet directory, the
-// network or a drain. So the controller acts only on a survey that has just begun. The restart order also carries the
-// host's own clock reading from that survey, so the host can refuse an order that was delayed anywhere, whatever other
-// clocks say.
+// A peer can fail at any moment, so a restart is safe only if the poll of the hosts (survey) that allowed it is recent.
+// Much can delay the restart after that survey: a slow host, a blocked terminal, the fleet directory, the network or a
+// drain. So the controller acts only on a survey that has just begun. The restart order also carries the host's own
+// clock reading from that survey, so the host can refuse an order that was delayed anywhere, whatever other clocks say.
 const (
-	// freshLook is the maximum age of the survey when the controller sends a restart order, or runs the restart
-	// command.
+	// freshLook is the maximum age of the hosts' reports that show a restart to be safe, when the controller sends a
+	// restart order, or runs the restart command.
 	freshLook = 2 * time.Second
-	// freshOrder is the maximum age of the survey when the host carries out the order, after checking the claim (the
-	// fencing lock) and draining.
+	// freshOrder is the maximum age of the hosts' reports that show a restart to be safe, at the moment when the host
+	// restarts. It allows time for the host to check the fencing lock and move its leaderships away.
 	freshOrder = 2 * freshLook
 )
 
-// processStart is where [Report.Clock] counts from.
+// processStart is the origin of the monotonic clock reading in this host's reports ([Report.Clock]).
 var processStart = time.Now()
 
-// stale reports whether a survey is older than age. It checks the wall clock too, since the monotonic clock stops while
-// a machine is suspended.
+// stale reports whether this poll of the hosts is older than age. It checks the wall clock too, since the monotonic
+// clock stops while a machine is suspended.
 func (s *survey) stale(age time.Duration) bool {
 	return max(time.Since(s.began), time.Since(s.began.Round(0))) > age
 }
 
-// checkFresh refuses a restart order that is based on a survey older than freshOrder. The controller then surveys
-// again.
+// checkFresh refuses a restart order that is based on hosts' reports older than freshOrder, since a peer may have
+// failed meanwhile. The controller then polls the hosts again.
 func (o order) checkFresh() error {
 	if age := time.Since(processStart) - o.Looked; o.Looked != 0 && age > freshOrder {
 		return fmt.Errorf("the order rests on a look that is %s old", age.Round(time.Second))
@@ -43,8 +42,8 @@ func (o order) checkFresh() error {
 	return nil
 }
 
-// lookAgain makes sure that a fresh survey shows the host to be safe to stop. It reuses the last survey (the hosts'
-// collected reports) if that is still fresh, unless anyway is set.
+// lookAgain makes sure that recent reports from the hosts show this one to be safe to stop. It reuses the last reports
+// if they are still recent, unless anyway is set.
 func (j *hostJob) lookAgain(ctx context.Context, anyway bool) error {
 	if !anyway && !j.spared.stale(freshLook) {
 		return nil

@@ -39,17 +39,17 @@ type Healing struct {
 type healer struct {
 	*Agent
 	after time.Duration
-	// repairAt and shareAt are the earliest times for the next attempt to repair, and to give empty hosts their share.
-	// Attempts are spaced out because each surveys every host.
+	// repairAt and shareAt are the earliest times for the next attempt to repair, and to give empty hosts their share
+	// of replicas. Attempts are spaced out because each polls every host.
 	repairAt, shareAt time.Time
 	// widenAt is the earliest time for the next attempt to spread groups over more zones. It is zero while no group
 	// needs that, or while a host with replicas is down.
 	widenAt time.Time
-	// owed lists the hosts that received only part of their share. They no longer ask for a share, since they hold some
-	// replicas.
+	// owed lists the hosts that received only part of their fair share of replicas. They no longer ask for a share,
+	// since they hold some replicas.
 	owed []afloat.HostID
-	// former is the last claim (the fencing lock) of an operator's controller, and stirred is when it was last seen to
-	// change.
+	// former is the state of the fencing lock as an operator's controller last had it, and stirred is when it was last
+	// seen to change.
 	former  *Claim
 	stirred time.Time
 }
@@ -119,7 +119,7 @@ func holdBack(down []afloat.HostID, holders int) error {
 	return nil
 }
 
-// watchClaim returns the claim (the fencing lock) as this host's replica has it.
+// watchClaim returns the state of the fencing lock, from this host's replica of the fleet directory.
 func (h *healer) watchClaim() Claim {
 	return h.noteClaim(cmp.Or(h.peekClaim(h.ctx), &Claim{}))
 }
@@ -255,9 +255,10 @@ func (s *survey) healingNotices() (notices []string) {
 	return notices
 }
 
-// wantsShare reports whether this host is empty and should be given replicas automatically. It is false for an
-// unaccepted store, which may be the folder beneath a missing volume, and so must not replace a good replica. It is
-// also false on probation, since only a rollout may spread a new build to more groups.
+// wantsShare reports whether this host is empty and should be given replicas automatically. It is false for a store
+// that no operator has confirmed, which may be the folder beneath a missing volume, and so must not replace a good
+// replica. It is also false while the host's build is on probation, since only a rollout may spread a new build to more
+// groups.
 func (a *Agent) wantsShare() bool {
 	e := a.edition.Load()
 	placed := len(e.held)+len(e.dir.ReadOnly[a.self.ID]) > 0

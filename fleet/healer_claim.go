@@ -12,19 +12,20 @@ import (
 	"github.com/afloat-raft/afloat/certs"
 )
 
-// The healer (automatic repair) only borrows the fencing lock. It waits for an operator's controller, yields to one
-// that starts, and afterwards restores the claim that the last one had left. It has only a host's certificate, which
-// may move replicas only under a healer's claim, and only if the host holds a replica of the fleet directory.
+// The healer, which is the controller for automatic repair, only borrows the fencing lock. It waits for an operator's
+// controller, yields to one that starts, and afterwards restores the lock's state as the last one had left. It has only
+// a host's certificate, which may move replicas only while a healer holds the lock, and only if the host holds a
+// replica of the fleet directory.
 
-// actionHeal is the action of a healer's claim (the fencing lock).
+// actionHeal is the action that the fencing lock shows while automatic repair holds it.
 const actionHeal = "automatic repair"
 
-// automatic reports whether a claim is a healer's.
+// automatic reports whether the fencing lock was taken by automatic repair, and not by an operator's command.
 func (c Claim) automatic() bool { return c.Action == actionHeal }
 
-// hasOnlyBeenHealedSince reports whether only healers have taken the claim between earlier, which may be nil, and c. It
-// can tell because each controller has a unique name, each pause updates Seen, and a healer restores the name and time
-// that it found.
+// hasOnlyBeenHealedSince reports whether only automatic repair has taken the fencing lock between its states earlier,
+// which may be nil, and c. It can tell because each controller has a unique name, each pause updates Seen, and
+// automatic repair restores the name and time that it found.
 func (c *Claim) hasOnlyBeenHealedSince(earlier *Claim) bool {
 	switch {
 	case earlier == nil || c.Held || c.Epoch <= earlier.Epoch:
@@ -44,17 +45,17 @@ func (a *Agent) isHealer(caller certs.Identity, driver string) bool {
 	return caller.Role == certs.Host && a.newest().Own.Has(caller.Host) && strings.HasPrefix(driver, healerName(caller.Host))
 }
 
-// isHealersCommand reports whether a directory command comes from a healer, and is one of those that moving a replica
-// needs.
+// isHealersCommand reports whether a command for the fleet directory comes from a host's automatic repair, and is one
+// of those that moving a replica needs.
 func (a *Agent) isHealersCommand(caller certs.Identity, cmd command) bool {
 	return slices.Contains([]string{opTake, opBeat, opPlace}, cmd.Op) && a.isHealer(caller, cmp.Or(cmd.Driver, cmd.Claim.Driver))
 }
 
-// healersOrders are the orders that a healer may send, which are those that moving a replica needs.
+// healersOrders are the orders that a host's automatic repair may send, which are those that moving a replica needs.
 var healersOrders = []string{"group/change", "group/transfer"}
 
-// mayOrder authorizes an order. An operator may send any. A host must be a healer and name a claim (the fencing lock),
-// which [Agent.fenced] then checks.
+// mayOrder authorizes an order. An operator may send any. A host may send one only for its automatic repair, and must
+// name an epoch of the fencing lock, which [Agent.fenced] then checks.
 func (a *Agent) mayOrder(r *http.Request, o order) error {
 	caller, err := a.caller(r)
 	if err != nil || caller.Role == certs.Operator || o.Epoch != 0 && a.isHealer(caller, o.Driver) {
@@ -63,8 +64,8 @@ func (a *Agent) mayOrder(r *http.Request, o order) error {
 	return fmt.Errorf("%w: this needs the operator's certificate, not that of %s", ErrDenied, caller)
 }
 
-// awaitHealer asks the healer to pause, and waits until it has released the fencing lock. It returns the same results
-// as [Client.watchClaim].
+// awaitHealer asks the controller of automatic repair to pause, and waits until it has released the fencing lock. It
+// returns the same results as [Client.watchClaim].
 func (c *Client) awaitHealer(ctx context.Context) (claim Claim, held bool, err error) {
 	if _, err := c.submit(ctx, command{Op: opPause}); err != nil {
 		return Claim{}, false, err
@@ -79,8 +80,8 @@ func (c *Client) awaitHealer(ctx context.Context) (claim Claim, held bool, err e
 	return claim, held, err
 }
 
-// putBack releases the healer's lock by restoring the claim that the healer replaced. Status and alerts therefore keep
-// showing a rollout that was halted or paused.
+// putBack releases the fencing lock after an automatic repair, by restoring the state that the lock had before. Status
+// and alerts therefore keep showing a rollout that was halted or paused.
 func (d *driver) putBack(ctx context.Context) error {
 	if err := d.beat(ctx, func(*Claim) {}); err != nil { // No earlier heartbeat can take effect after this one, so the swap below has the right count.
 		return err

@@ -13,7 +13,7 @@ import (
 type healingWork struct {
 	// dead lists the hosts that have been unreachable for [Options.RepairAfter].
 	dead []afloat.HostID
-	// unfinished means that an earlier healer was interrupted, and may have left moves half done.
+	// unfinished means that an earlier automatic repair was interrupted, and may have left moves half done.
 	unfinished bool
 	// wishing lists the empty hosts that have waited long enough for their share of replicas. owed lists those that got
 	// only part of their share.
@@ -22,7 +22,7 @@ type healingWork struct {
 	narrow bool
 }
 
-// healingPlan is the part of a healingWork that can be done now.
+// healingPlan has the replica moves that automatic repair can make now.
 type healingPlan struct {
 	moves   []Placement
 	sharing []afloat.HostID // the hosts that are given a share
@@ -132,7 +132,7 @@ func (s *survey) giveShares(groups []Placement, doubts map[afloat.GroupID]string
 	}
 }
 
-// shares returns the placements that change if each of hosts gets its share of one cell's replicas, as in
+// shares returns the placements that change if each of hosts gets its share of the replicas of one copyset, as in
 // [Client.AddHost].
 func (d *Directory) shares(hosts []afloat.HostID) []Placement {
 	groups := slices.Clone(d.Groups)

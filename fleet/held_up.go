@@ -21,8 +21,9 @@ func (c *Client) callOut(call func()) {
 	call()
 }
 
-// callOperator is callOut for a controller. If heartbeats were skipped during the callback, it checks for a takeover or
-// a pause before it continues.
+// callOperator runs one of the operator's callbacks for a controller, which sends no heartbeats while the callback is
+// blocked for long. If heartbeats were skipped during the callback, it checks for a takeover or a pause before it
+// continues.
 func (d *driver) callOperator(call func()) {
 	if d.callOut(call); !d.silent.Load() {
 		return

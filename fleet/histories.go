@@ -8,10 +8,11 @@ import (
 )
 
 // After a forced recovery, the hosts that it excluded may return, and lead the old history (incarnation) until they
-// learn of the new one. A survey must not mistake their leader for the group's, but must still report it.
+// learn of the new one. Code that reads the hosts' reports must not mistake their leader for the group's, but must
+// still report it.
 
-// outranks reports whether the leader r should be preferred to other, which may be nil. A newer incarnation wins. Terms
-// are compared only within one incarnation.
+// outranks reports whether the leader r should be preferred to other, which may be nil. A leader from after a later
+// forced recovery (a newer incarnation) wins. Terms are compared only within one incarnation.
 func (r *Replica) outranks(other *Replica) bool {
 	switch {
 	case other == nil, r.Incarnation.Replaces(other.Incarnation):
@@ -22,8 +23,8 @@ func (r *Replica) outranks(other *Replica) bool {
 	return r.Term > other.Term
 }
 
-// dropOutcasts checks the reports again once the survey has its directory. It drops retired hosts, and leaders of
-// incarnations that a forced recovery has replaced.
+// dropOutcasts checks the reports again once the fleet directory is known. It drops retired hosts, and leaders of group
+// histories that a forced recovery has replaced.
 func (s *survey) dropOutcasts() {
 	for _, id := range s.dir.Retired {
 		if r := s.reports[id]; r != nil && len(r.Led) > 0 {
@@ -40,7 +41,8 @@ func (s *survey) dropOutcasts() {
 	}
 }
 
-// givenUpReplicas returns the replicas, on hosts that answer, whose incarnation a forced recovery has replaced.
+// givenUpReplicas returns the replicas, on hosts that answer, whose history of their group a forced recovery has
+// replaced.
 func (s *survey) givenUpReplicas() replicaSet {
 	all := replicaSet{}
 	for id, report := range s.reports {
@@ -77,7 +79,7 @@ func (s *survey) splits() (problems []string) {
 			if s.isRemnant(&r) {
 				continue
 			}
-			// A stale replica may be the backup that the group is about to be recovered from.
+			// A replica that is known to be out of date may be the backup that the group is about to be recovered from.
 			givenUp := s.dir.gaveUp(r.Group, r.Incarnation) && r.Standing != standingStale
 			if seen[r.Group] == 0 && !givenUp {
 				seen[r.Group] = r.Incarnation
@@ -112,14 +114,15 @@ func (s *survey) splits() (problems []string) {
 	return problems
 }
 
-// isRemnant reports whether r, which may be nil, is a harmless leftover: a stale, leaderless replica of a replaced
-// incarnation, in a group that has a leader. A restored backup is such a replica until a repair refills it.
+// isRemnant reports whether r, which may be nil, is a harmless leftover: an out-of-date, leaderless replica of a
+// history that a forced recovery has replaced, in a group that has a leader. A restored backup is such a replica until
+// a repair rebuilds it from a peer.
 func (s *survey) isRemnant(r *Replica) bool {
 	return r != nil && r.Standing == standingStale && r.Leader == 0 && s.dir.gaveUp(r.Group, r.Incarnation) && s.leads[r.Group] != nil
 }
 
-// isInOneHistory reports whether a host's current report shows no incarnation of a group other than the leader's. The
-// check is needed because hosts keep reporting an encounter with another incarnation for a while.
+// isInOneHistory reports whether a host's current report shows no history (incarnation) of a group other than the
+// leader's. The check is needed because hosts keep reporting an encounter with another incarnation for a while.
 func (s *survey) isInOneHistory(host afloat.HostID, group afloat.GroupID) bool {
 	lead, own := s.leads[group], s.adrift(host, group)
 	switch {
@@ -131,7 +134,8 @@ func (s *survey) isInOneHistory(host afloat.HostID, group afloat.GroupID) bool {
 	return slices.Contains(lead.Voters, host) && !slices.Contains(lead.Unhealthy, host)
 }
 
-// remnantNotices names the hosts that keep stale replicas of a replaced incarnation (see isRemnant).
+// remnantNotices names the hosts that keep out-of-date replicas of a history that a forced recovery has replaced (see
+// isRemnant).
 func (s *survey) remnantNotices() []string {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
 		return !slices.ContainsFunc(s.reports[id].Adrift, func(r Replica) bool { return s.isRemnant(&r) })

@@ -9,12 +9,12 @@ import (
 )
 
 // A new build can leave a host before its replicas have been compared, if it crashes and the supervisor falls back to
-// the old build. The snapshots and files that it left may be wrong. So a build that follows one which never passed its
-// probation withholds its answers, as on probation. No controller knows of this, so the host compares its replicas
-// itself, and refills those that have diverged.
+// the old build. The snapshots and files that it left may be wrong. So a build that follows one whose states were never
+// verified withholds its answers to clients. No controller knows of this, so the host compares its replicas itself, and
+// rebuilds from peers those that have diverged.
 
-// checkInheritedState compares the replicas that this host inherited from a build on probation. It returns once they
-// may answer.
+// checkInheritedState compares this host's replicas with their peers, if the previous build left states that were never
+// verified. It returns once they may answer.
 func (a *Agent) checkInheritedState() {
 	if !a.probation.inherits {
 		return
@@ -39,8 +39,9 @@ func (a *Agent) checkInheritedState() {
 	_ = a.saveProbation(probationRecord{Build: a.identity, Passed: true, Withdrawn: true}) // If this fails, the next start checks again.
 }
 
-// checkInherited compares one inherited replica, and reports whether it can no longer give a wrong answer. That is so
-// if it matches the others, is quarantined or removed, or is of a kind that cannot be compared.
+// checkInherited compares with its peers one replica that an unverified build left behind, and reports whether it can
+// no longer give a wrong answer. That is so if it matches the others, is quarantined or removed, or is of a state
+// machine type that cannot be compared.
 func (a *Agent) checkInherited(group afloat.GroupID) bool {
 	c, err := a.compareOwn(a.ctx, group, forInheritedState)
 	if err != nil || c == nil {

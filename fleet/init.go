@@ -53,8 +53,8 @@ func (c *Client) Init(ctx context.Context, token ...string) (founded bool, err e
 	return true, c.awaitFleet(ctx, (*survey).founding)
 }
 
-// orderInit bootstraps the fleet directory's group on hosts that a survey (the hosts' collected reports) has found
-// empty. A host that has restarted since the survey refuses its order.
+// orderInit bootstraps the fleet directory's group on hosts that the reports in s show to be empty. A host that has
+// restarted since its report refuses its order.
 func (c *Client) orderInit(ctx context.Context, s *survey, id afloat.ClusterID) error {
 	if err := c.orderJoin(ctx, s, id); err != nil {
 		return err
@@ -81,7 +81,7 @@ func (c *Client) orderJoin(ctx context.Context, s *survey, id afloat.ClusterID) 
 }
 
 // founding says why a new fleet does not serve yet, in the form that awaitFleet expects. Bootstrapping a group needs
-// all of its hosts, and a majority of them on accepted stores.
+// all of its hosts, and a majority of them on stores that an operator has confirmed.
 func (s *survey) founding() (pending, obstacle error) {
 	if pending = s.led(); pending == nil {
 		return nil, nil
@@ -158,8 +158,8 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 	return begun, nil
 }
 
-// restored returns the hosts whose replica of the fleet directory is as an import leaves it: stale, with entries, and
-// without a leader.
+// restored returns the hosts whose replica of the fleet directory is as an import leaves it: marked as out of date,
+// with entries, and without a leader.
 func (s *survey) restored() []afloat.HostID {
 	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
 		r := s.adrift(id, DirectoryGroup)
@@ -221,9 +221,9 @@ func (a *Agent) joinNew(ctx context.Context, o order) error {
 
 func (a *Agent) initialize(ctx context.Context, o order) error { return a.foundDirectory(ctx, o, nil) }
 
-// foundDirectory bootstraps the fleet directory's group. The first directory is restored, or the draft if restored is
-// nil. It checks that all hosts of its own cluster file are empty, since the operator's file may list only some of
-// them.
+// foundDirectory bootstraps the fleet directory's group. Its first state is restored, which comes from a backup, or is
+// made from the cluster file if restored is nil. It checks that all hosts of its own cluster file are empty, since the
+// operator's file may list only some of them.
 func (a *Agent) foundDirectory(ctx context.Context, o order, restored *Directory) error {
 	if a.newest().Version > 0 {
 		return nil

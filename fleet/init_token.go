@@ -50,7 +50,7 @@ func (c *Client) PlanInit(ctx context.Context) (plan InitPlan, err error) {
 	return plan, err
 }
 
-// initToken returns the token for the stores of the draft's hosts, all of which must have answered.
+// initToken returns a hash of the store ids of the hosts in the cluster file, all of which must have answered.
 func (s *survey) initToken() string {
 	hash := sha256.New()
 	for _, id := range s.dir.hostIDs() {
