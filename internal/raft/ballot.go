@@ -10,8 +10,8 @@ import (
 type ballot struct {
 	// vote is the candidate that has this term's vote, or 0. It is durable state.
 	vote backend.HostID
-	// owedTo is the boot (one start of a replica) of that candidate while the vote is not yet synced, and so not yet
-	// announced. Otherwise it is 0.
+	// owedTo identifies the start (boot) of the candidate that gets the vote, while the vote is not yet synced and so
+	// not yet announced. Otherwise it is 0.
 	owedTo uint64
 	// hasVoted means that the replica has announced a vote since it started, in any term.
 	hasVoted bool
@@ -24,8 +24,7 @@ func (b *ballot) grant(candidate backend.HostID, boot uint64) { b.vote, b.owedTo
 // owed reports whether a vote has been granted, and not yet announced.
 func (b *ballot) owed() bool { return b.owedTo != 0 }
 
-// isOwedTo reports whether a vote has been granted to this boot (one start of a replica) of the candidate, and not yet
-// announced.
+// isOwedTo reports whether a vote has been granted to this start (boot) of the candidate, and not yet announced.
 func (b *ballot) isOwedTo(candidate backend.HostID, boot uint64) bool {
 	return b.owed() && b.vote == candidate && b.owedTo == boot
 }
@@ -82,8 +81,9 @@ func (d *deference) defers(term uint64) bool {
 	return true
 }
 
-// turns times the waits of a candidate whose pre-vote has a quorum only because an operator has vouched for some voter.
-// Such a candidate first gives the other voters a turn to be elected: see awaitsWitnesses.
+// turns times the waits of a candidate whose pre-vote has a quorum only because an operator has declared some voter's
+// disk current (vouched for it). The operator may be wrong, so the candidate first gives the other voters a turn to be
+// elected: see awaitsWitnesses.
 type turns struct {
 	// answersDue is the time by which every running voter should have answered the pre-vote.
 	answersDue time.Duration

@@ -59,11 +59,11 @@ func (m *Message) Heartbeat() Heartbeat {
 	return Heartbeat{Commit: m.Commit, ReadRound: m.Token, SyncRound: m.LogTerm, Unheard: m.Overdue, Distance: max(0, time.Duration(m.Index))}
 }
 
-// HeartbeatReply answers a Heartbeat or an Invite. A follower also sends one unprompted, to report a new standing
-// (whether the disk is known to be current) or term.
+// HeartbeatReply answers a Heartbeat or an Invite. A follower also sends one unprompted, to report a new term, or that
+// its disk has become known to be current (a new standing).
 type HeartbeatReply struct {
-	// ReadRound is the read round that the reply confirms, or 0. Applied is the last index that the follower has
-	// applied.
+	// ReadRound is the number of the leader's round of heartbeats for reads that this reply confirms, or 0. Applied is
+	// the last index that the follower has applied.
 	ReadRound, Applied uint64
 	// Syncing means that the follower has not yet synced the test write that the leader asked for: see diskTrial.
 	Syncing bool
@@ -82,10 +82,11 @@ func (m *Message) HeartbeatReply() HeartbeatReply {
 	return HeartbeatReply{ReadRound: m.Token, Applied: m.Index, Syncing: m.Reject, Report: report}
 }
 
-// Sleep is a heartbeat that also invites a follower of an idle group to sleep. The leader's log ends at Commit. See
-// sleep.go.
+// Sleep is a heartbeat that also invites a follower of an idle group to quiesce (sleep), and so to expect no more
+// heartbeats. The leader's log ends at Commit. See sleep.go.
 type Sleep struct {
-	// Offer is the invitation's sequence number within the leader's boot. HostBoot is the leader's Host.Boot.
+	// Offer numbers the invitations since the leader's replica started. HostBoot identifies the present start of the
+	// leader's process (Host.Boot).
 	Offer, HostBoot uint64
 	Commit          uint64
 }
@@ -100,7 +101,8 @@ func (m *Message) Sleep() Sleep {
 	return Sleep{Offer: m.Token, HostBoot: m.Index, Commit: m.Commit}
 }
 
-// SleepReply says that a follower has agreed to a Sleep offer, and is now asleep. HostBoot is the follower's Host.Boot.
+// SleepReply says that a follower has agreed to a Sleep offer, and now expects no heartbeats. HostBoot identifies the
+// present start of the follower's process (Host.Boot).
 type SleepReply struct {
 	Offer, HostBoot uint64
 }
@@ -115,7 +117,8 @@ func (m *Message) SleepReply() SleepReply {
 	return SleepReply{Offer: m.Token, HostBoot: m.Index}
 }
 
-// Pulse is a heartbeat between two hosts, which replaces the heartbeats of a shard's sleeping groups: see contact.go.
+// Pulse is a heartbeat between two hosts, which replaces the heartbeats of an event loop's idle (sleeping) groups: see
+// contact.go.
 type Pulse struct {
 	// Reply means that this pulse answers another. Hears means that the sender has recently received a message of this
 	// kind from the receiver.
@@ -159,10 +162,10 @@ type VoteRequest struct {
 	// Last is where the candidate's log ends, and Commit is the highest index that it has heard is committed.
 	Last   backend.Position
 	Commit uint64
-	// Accepted means that an operator has accepted the candidate's store.
+	// Accepted means that an operator has confirmed that the candidate's store is on its host's real volume.
 	Accepted bool
-	// Record, unless zero, is the receiver's seat record in the candidate's log. It is sent only to a receiver that has
-	// answered the candidate.
+	// Record, unless zero, is what the candidate's log says about which store is the receiver's (its seat record). It
+	// is sent only to a receiver that has answered the candidate.
 	Record backend.Ticket
 	// AsksInVain means that the candidate gets the receiver's replies, but has had no quorum for an election timeout.
 	AsksInVain bool
@@ -191,10 +194,10 @@ func (m *Message) IsRehearsal() bool { return m.Type == MsgPreVote && Purpose(m.
 // PreVoteReply answers a pre-vote. A grant carries the candidate's term, and a refusal the voter's own.
 type PreVoteReply struct {
 	Refused bool
-	// CandidateBoot and Purpose repeat those of the request.
+	// CandidateBoot, which identifies the candidate's present start, and Purpose are copied from the request.
 	CandidateBoot uint64
 	Purpose       Purpose
-	// Forgetful means that the voter may have forgotten terms: see mayHaveForgottenTerms.
+	// Forgetful means that the voter's disk may be an old copy that lacks later terms: see mayHaveForgottenTerms.
 	Forgetful bool
 }
 
@@ -232,7 +235,7 @@ type Prepare struct {
 	// SentAt is when the message was sent, by the leader's clock.
 	SentAt time.Duration
 	// CountContacts asks the successor to count the members that it can reach. QuickBytes, unless 0, asks it to time
-	// its network paths against that goal. The results make up a [leadership.Survey].
+	// its network paths, with QuickBytes as the throughput goal. The results make up a [leadership.Survey].
 	CountContacts bool
 	QuickBytes    int
 }
@@ -285,7 +288,7 @@ func (m *Message) TakeOver() TakeOver {
 
 // Read asks the leader for a read index.
 type Read struct {
-	// Question is the request's sequence number within the sender's boot (one start of a replica).
+	// Question numbers the requests since the sender's replica started.
 	Question uint64
 }
 
@@ -299,7 +302,8 @@ func (m *Message) Read() Read {
 	return Read{Question: m.Token}
 }
 
-// ReadReply answers the Read with the number Question from the boot AskerBoot. Commit is the read index.
+// ReadReply answers the Read with the number Question. AskerBoot identifies the start of the replica that asked, so
+// that a restarted replica ignores the reply. Commit is the read index.
 type ReadReply struct {
 	Question  uint64
 	AskerBoot uint64
@@ -318,8 +322,8 @@ func (m *Message) ReadReply() ReadReply {
 	return ReadReply{Question: m.Token, AskerBoot: m.Index, Commit: m.Commit, Overloaded: m.Overdue}
 }
 
-// Invite tells a member that has no replica to create an empty, stale one for a state machine of type Kind. The host
-// has been a member since the entry at index Since.
+// Invite tells a member that has no replica to create an empty one, for a state machine of type Kind. The new replica
+// counts in no quorum until it has caught up. The host has been a member since the entry at index Since.
 type Invite struct {
 	Kind  string
 	Since uint64
@@ -363,7 +367,8 @@ type SnapshotOffer struct {
 	Header []byte
 	// Background means that no write is waiting for this follower.
 	Background bool
-	// InMemoryUpTo is the result of the leader's [Host.InMemoryUpTo] for the group's kind of state machine.
+	// InMemoryUpTo is the highest feature level supported by a build that the leader knows to keep this kind of state
+	// machine in memory, and not on disk: see [Host.InMemoryUpTo].
 	InMemoryUpTo backend.Level
 }
 
@@ -378,11 +383,12 @@ func (m *Message) SnapshotOffer() SnapshotOffer {
 	return SnapshotOffer{Header: m.Data, Background: m.Token == 1, InMemoryUpTo: backend.Level{Protocol: uint16(m.Index), App: uint16(m.Index >> 16)}}
 }
 
-// RecoveryProbe has two uses. Before a forced recovery, it asks a member whether the group could go on without one. In
-// a roll call, it asks a learner whether it has a newer log.
+// RecoveryProbe has two uses. Before a forced recovery, it asks a member whether the group could go on without being
+// recovered. Before an election that counts a possibly old disk, it asks a learner whether it has a newer log (a roll
+// call).
 type RecoveryProbe struct {
 	Number uint64
-	// RollCall means that the probe is part of a roll call: see rollcall.go.
+	// RollCall means that the probe asks a learner, before an election, whether it has a newer log: see rollcall.go.
 	RollCall bool
 }
 
@@ -406,8 +412,8 @@ type RecoveryProbeReply struct {
 	Left bool
 	// Leader is the leader that the sender knows of, or the sender if it is recovering the group itself, or 0.
 	Leader backend.HostID
-	// RollCall repeats the probe's flag. A build that predates roll calls leaves it false, and always reports the end
-	// of its whole log.
+	// RollCall repeats the probe's RollCall flag, which marks a question to a learner before an election. A build that
+	// predates the flag leaves it false, and always reports the end of its whole log.
 	RollCall bool
 }
 
@@ -496,7 +502,8 @@ func (m *Message) MayAnswerEcho() bool {
 	return m.Type == MsgProbeReply && !m.Overdue && m.Token>>echoTimeBits == echoTag
 }
 
-// OtherHistory says that the sender's replica belongs to a different incarnation of the group than the receiver's.
+// OtherHistory says that the sender's replica belongs to a different history (incarnation) of the group than the
+// receiver's, as after a forced recovery.
 type OtherHistory struct {
 	Commit uint64
 }
@@ -515,9 +522,11 @@ func (m *Message) OtherHistory() OtherHistory {
 type Found struct {
 	Kind  string
 	Level backend.Level
-	// Fence is the lowest term that a blank replica of the group ([Node.Blank]) must enter before it answers.
+	// Fence is the lowest term that the receiver must enter before it answers, if it has a replica of the group without
+	// any entry ([Node.Blank]).
 	Fence uint64
-	// DeleteBoot, unless 0, is the boot (one start of a replica) of a blank replica that the receiver is to delete.
+	// DeleteBoot, unless 0, tells the receiver to delete its replica, which has no entry. The value identifies the
+	// start (boot) of the replica that is meant.
 	DeleteBoot uint64
 	// Done turns the question into an announcement that the group has been bootstrapped. The receiver answers once it
 	// has recorded that.
@@ -534,9 +543,11 @@ func (m *Message) Found() Found {
 	return Found{Kind: m.Kind, Level: m.Supports, Fence: m.LogTerm, DeleteBoot: m.Token, Done: m.Overdue}
 }
 
-// BlankReplica describes a replica that is left over from an earlier attempt to bootstrap its group: see [Node.Blank].
+// BlankReplica describes a replica without any entry that is left over from an earlier attempt to bootstrap its group:
+// see [Node.Blank].
 type BlankReplica struct {
-	// Boot is 0 if there is no such replica. The other fields then mean nothing.
+	// Boot identifies the replica's present start. It is 0 if the host has no replica, and the other fields then mean
+	// nothing.
 	Boot          uint64
 	Incarnation   backend.Incarnation
 	Standing      backend.Standing
@@ -545,10 +556,12 @@ type BlankReplica struct {
 	Members []byte
 }
 
-// These values encode the standing of a blank replica that is not proven, in the Commit field of a MsgFoundReply.
+// These values go in the Commit field of a MsgFoundReply. They say that the sender's replica is on a disk that is empty
+// or known to be old (stale), or that might be old (unproven).
 const saysStale, saysUnproven = 1, 2
 
-// These values use the same field when the sender has no replica. They encode FoundReply.Full and FoundReply.Newcomer.
+// These values go in the Commit field of a MsgFoundReply when the sender has no replica. They encode FoundReply.Full
+// and FoundReply.Newcomer.
 const saysFull, saysNewcomer = 3, 4
 
 // FoundReply answers a Found.
@@ -562,8 +575,8 @@ type FoundReply struct {
 	// Newcomer means that the sender's store joined after the cluster was bootstrapped. From builds up to version 0.0.6, it
 	// also means that the sender knows of no group.
 	Newcomer bool
-	// NextBoot is the boot (one start of a replica) that the sender's next replica of the group will have, and Accepted
-	// says whether its store is accepted.
+	// NextBoot is the start id (boot) that the sender's next replica of the group will have. Accepted says whether an
+	// operator has confirmed that the sender's store is on its real volume.
 	NextBoot uint64
 	Accepted bool
 	// Supports is the highest feature level at which the sender can run this kind of state machine, or zero if it
@@ -611,8 +624,8 @@ func (m *Message) FoundReply() FoundReply {
 type Forward struct {
 	// Entries holds the one entry to propose, with index and term 0.
 	Entries []backend.Entry
-	// Proposal identifies the write, and Attempt identifies this transmission of it. Both are unique within the
-	// follower's boot (one start of a replica). Attempt is never 0.
+	// Proposal identifies the write, and Attempt identifies this transmission of it. Both are unique until the
+	// follower's replica restarts. Attempt is never 0.
 	Proposal uint64
 	Attempt  uint64
 	// Repeated means that the write has been sent before. Overdue means that it is either repeated or part of a
@@ -670,7 +683,8 @@ var padding = []backend.Entry{{Kind: backend.EntryNoop, Level: backend.FirstLeve
 // PathProbe tests or times the network path between two hosts. It is encoded as a MsgForward with attempt 0, whose
 // entry is padding.
 type PathProbe struct {
-	// Timing is copied from the Timing field of the [leadership.Probe].
+	// Timing identifies the measurement that the probe belongs to, so that the sender can match the returning probe:
+	// see [leadership.Probe].
 	Timing uint64
 	// Outbound means that the receiver must send the probe back.
 	Outbound bool
@@ -689,15 +703,15 @@ func (m *Message) PathProbe() PathProbe {
 // IsPadding reports whether a message is a PathProbe, and so is for [Host.TakePadding].
 func (m *Message) IsPadding() bool { return m.Type == MsgForward && m.Token == 0 && len(m.Entries) > 0 }
 
-// LinkTrial is the Timing of a PathProbe that the transport itself, and not a shard's policy, has sent on the bulk
-// lane. LinkTrial-1 and LinkTrial-2 mark the transport's probes on the other two lanes. A host of version 0.0.6
-// returns both of those on the data lane.
+// LinkTrial is the Timing of a PathProbe that the transport itself, and not the leadership policy, has sent on the bulk
+// connection (lane) to a host. LinkTrial-1 and LinkTrial-2 mark the transport's probes on the other two connections. A
+// host of version 0.0.6 returns both of those on the data connection.
 const LinkTrial = math.MaxUint64
 
 // IsLinkTrial reports whether a message is one of the transport's own probes (see LinkTrial), outbound or returning.
 func (m *Message) IsLinkTrial() bool { return m.IsPadding() && m.Index >= LinkTrial-2 }
 
-// ChangeRequest asks the leader to take one step of a change of members or level.
+// ChangeRequest asks the leader to take one step of a change of the group's members or feature level.
 type ChangeRequest struct {
 	// Attempt identifies this transmission. It comes from the same sequence as Forward.Attempt.
 	Attempt uint64
@@ -845,9 +859,10 @@ func (m *Message) RepairReply() RepairReply {
 }
 
 // Silence is sent from one host's transport to another's, and belongs to no group. It says that the sender is using the
-// data lane between the two hosts.
+// connection that carries log entries between the two hosts (the data lane).
 type Silence struct {
-	// Length is how long the data lane has recently been silent. If it is 0, the message is a keepalive on that lane.
+	// Length is how long the connection that carries log entries (the data lane) has recently been silent. If it is 0,
+	// the message is a keepalive on that connection.
 	Length time.Duration
 }
 

@@ -16,19 +16,23 @@ import (
 // the reply to its previous one, and the host with the higher id then skips its own pulse. Two hosts therefore never
 // exchange more messages than one group's heartbeats would take.
 
-// contact is what a shard knows of one other host.
+// contact is what an event loop (shard) knows of one other host, from the host-to-host heartbeats (pulses) that replace
+// those of idle groups.
 type contact struct {
 	host backend.HostID
-	// Pulses name one of the shard's groups, so that their replies come back to this shard. That group need not exist any more.
+	// group and incarnation name one of this event loop's groups in each host-to-host heartbeat (pulse), so that the
+	// reply is routed back to this event loop. The group need not exist any more.
 	group       backend.GroupID
 	incarnation backend.Incarnation
-	// boot, fitness and credit are what the host reported in its last reply. boot is 0 until the first reply.
+	// boot, fitness and credit are from the host's last reply: the id of its process's start, how well placed it is to
+	// lead, and how many bytes of entries it allows in flight. boot is 0 until the first reply.
 	boot    uint64
 	fitness Fitness
 	credit  int
-	// heardAt is when the last reply came, or else when the first pulse was sent.
+	// heardAt is when the host last replied to a host-to-host heartbeat (pulse), or else when the first one was sent.
 	heardAt time.Duration
-	// pulsedAt is when an incoming pulse last counted as a reply. neededAt is when a node last looked up this contact.
+	// pulsedAt is when a heartbeat (pulse) from the host last counted as a reply to this host's own. neededAt is when a
+	// node last looked up this contact.
 	pulsedAt, neededAt time.Duration
 	// suspected means that the failure detector has reported the host since its last reply. silent means that it has
 	// not replied for an election timeout.
@@ -43,15 +47,16 @@ type contact struct {
 func (c *contact) gone() bool  { return c.suspected || c.silent }
 func (c *contact) alive() bool { return c.boot != 0 && !c.gone() }
 
-// contacts holds a shard's contact with each host on which its sleeping groups depend.
+// contacts holds what an event loop knows of each host on which its quiesced (sleeping) groups depend.
 type contacts struct {
 	byHost map[backend.HostID]*contact
 	all    []*contact
-	// news means that something has changed for which sleeping nodes may have to wake.
+	// news means that some host's state has changed, so that quiesced (sleeping) nodes may have to wake.
 	news bool
 }
 
-// contact returns what the shard knows of a member's host. On first use, it starts sending pulses to that host.
+// contact returns what the event loop knows of a member's host. On first use, it starts sending that host the
+// heartbeats (pulses) that replace those of idle groups.
 func (n *Node) contact(host backend.HostID) *contact {
 	h := n.host
 	c := h.contacts.byHost[host]
@@ -64,8 +69,9 @@ func (n *Node) contact(host backend.HostID) *contact {
 	return c
 }
 
-// ForgetContacts stops the pulses to the hosts that no node has looked up since the given time. The caller must have
-// called Recall on every sleeping node since that time.
+// ForgetContacts stops the host-to-host heartbeats (pulses) to the hosts that no node has looked up since the given
+// time. The caller must have called Recall on every sleeping node since that time, so that the hosts still needed were
+// looked up.
 func (h *Host) ForgetContacts(since time.Duration) {
 	h.contacts.all = slices.DeleteFunc(h.contacts.all, func(c *contact) bool {
 		unneeded := c.neededAt < since && h.Elapsed(Timeout, c.neededAt)
@@ -76,8 +82,8 @@ func (h *Host) ForgetContacts(since time.Duration) {
 	})
 }
 
-// KeepInTouch runs on each beat (slow tick). It sends the pulses that are due, and notes which hosts have fallen
-// silent.
+// KeepInTouch runs ten times per election timeout. It sends the host-to-host heartbeats (pulses) that are due, and
+// notes which hosts have fallen silent.
 func (h *Host) KeepInTouch() {
 	for _, c := range h.contacts.all {
 		if !c.silent && h.Elapsed(Timeout-Beat, c.heardAt) { // Act one beat early, so that a follower is awake when its election timer fires.
@@ -125,7 +131,8 @@ func (h *Host) TakePulse(m *Message) {
 	}
 }
 
-// PeerDown is [Node.PeerDown] for all sleeping nodes.
+// PeerDown reports that a host's process seems to be gone. It stands in for [Node.PeerDown] on all quiesced (sleeping)
+// nodes.
 func (h *Host) PeerDown(host backend.HostID) {
 	if c := h.contacts.byHost[host]; c != nil && !c.suspected {
 		c.suspected, h.contacts.news = true, true
@@ -133,8 +140,8 @@ func (h *Host) PeerDown(host backend.HostID) {
 	}
 }
 
-// PathFailing is [Node.PathFailing] for all sleeping nodes. They have no entries to send, so they act on the report
-// only if they wake soon.
+// PathFailing reports that the network path to a host is failing. It stands in for [Node.PathFailing] on all quiesced
+// (sleeping) nodes, which have no entries to send, and so act on the report only if they wake soon.
 func (h *Host) PathFailing(host backend.HostID) {
 	if c := h.contacts.byHost[host]; c != nil {
 		c.failingAt = max(h.Now, 1)
@@ -149,7 +156,8 @@ func (h *Host) Lost(host backend.HostID) {
 	}
 }
 
-// TakeNews reports whether anything has happened since the last call that may have changed a sleeping node's [Node.Alarm].
+// TakeNews reports whether anything has happened since the last call that may require a quiesced (sleeping) node to
+// wake: see [Node.Alarm].
 func (h *Host) TakeNews() (news bool) {
 	news, h.contacts.news = h.contacts.news, false
 	return news

@@ -15,10 +15,11 @@ import (
 // much as it must to stay within those bounds. So an overload, which always has much in flight, does not raise the
 // estimate. And if a stall delays several echoes, the last of them undoes the rise that the first one caused.
 
-// roundTrip is what is known of the distance to one host.
+// roundTrip is the estimated round-trip time to one host, without queueing.
 type roundTrip struct {
 	length time.Duration
-	// beat is the beat in which the last echo was sent. latest is the send time of the newest echo that has returned.
+	// beat is the number of the slow timer tick in which the last echo was sent. latest is the send time of the newest
+	// echo that has returned.
 	beat   uint64
 	latest time.Duration
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/leadership"
 )
 
-// This file carries the echoes with which package leadership times round trips and compares costs. No rule of safety depends on them.
+// This file carries the pings (echoes) with which package leadership times round trips, and compares the latency that
+// each host would add as leader. No rule of safety depends on them.
 
 // SendEcho sends a CostEcho on behalf of the leadership policy.
 func (h *Host) SendEcho(echo leadership.Echo) {
@@ -42,7 +43,8 @@ func (n *Node) voting() leadership.Voting {
 	return leadership.Voting{Replica: &n.career, Origin: n.origin(), Members: n.members}
 }
 
-// TimeTrips keeps WriteTrip up to date, with echoes that are at least gap apart.
+// TimeTrips pings the hosts that a write passes through, at least gap apart, to keep the estimate in WriteTrip up to
+// date.
 func (n *Node) TimeTrips(gap Ticks) { n.host.Policy.TimeTrips(new(n.voting()), n.leader, gap) }
 
 // WriteTrip returns the estimated network time of a write from this replica.

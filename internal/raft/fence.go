@@ -16,17 +16,20 @@ import (
 // answer. So after a reboot, a replica at this level need not wait for answers from all but one of the hosts: see
 // lacksAnswers. test/spec/keepers is a model of these rules.
 
-// LevelFences is the lowest protocol level that only builds with fences can serve.
+// LevelFences is the protocol level from which a leader, before it promotes a learner, has most hosts durably note how
+// far its store has come (a fence). Only builds that do so can serve this level.
 var LevelFences = backend.Level{Protocol: 3, App: 1}
 
-// ErrFencing means that a fence is still in progress.
+// ErrFencing means that too few hosts have yet durably noted how far this store has come, so the fence is still in
+// progress.
 var ErrFencing = errors.New("the fence is under way")
 
-// Fence polls one fence. It returns ErrFencing while the fence is in progress, then nil if it has succeeded, or else
-// the reason why it failed. It never blocks.
+// Fence polls one attempt to have most hosts durably note how far this store has come. It returns ErrFencing while the
+// attempt is in progress, then nil if it has succeeded, or else the reason why it failed. It never blocks.
 type Fence func() error
 
-// fencing is a leader's latest fence. It began when the leader's log was synced up to the index upTo.
+// fencing is a leader's latest attempt to have most hosts durably note how far its store has come (a fence). It began
+// when the leader's log was synced up to the index upTo.
 type fencing struct {
 	upTo    uint64
 	outcome Fence
@@ -34,11 +37,11 @@ type fencing struct {
 	awaitedAt time.Duration
 }
 
-// awaitFence reports whether a successful fence covers the last entry that this leader has appended for the protocol
-// itself. It begins a fence if necessary.
+// awaitFence reports whether most hosts have durably noted that this leader's store holds the last entry that it
+// appended for the protocol itself. It begins that step (a fence) if necessary.
 //
-// The fence thus covers the learner's seat, and this term's first entry. A copy of the store from before those entries
-// would vote for a deposed leader's log that has dropped the learner.
+// The fence thus covers the entry that records the learner's store, and this term's first entry. A copy of the store
+// from before those entries would vote for a deposed leader's log that has dropped the learner.
 func (n *Node) awaitFence() (bool, error) {
 	// Fence even if the feature level is only pending in this log, since another log may have activated it.
 	if n.host.BeginFence == nil || !n.log.levelsAt(n.log.last).Pending.Covers(LevelFences) {
@@ -63,8 +66,9 @@ func (n *Node) awaitFence() (bool, error) {
 	return true, nil
 }
 
-// restsOnFences reports whether this replica may rely on fences to detect that its disk is old. Enough hosts must have
-// answered since its start, and its log must show that every later leader has fenced.
+// restsOnFences reports whether this replica may rely on other hosts' durable notes of its store's progress (fences) to
+// detect that its disk is an old copy. Enough hosts must have answered since its start, and its log must show that
+// every later leader had such notes taken before each promotion.
 func (n *Node) restsOnFences() bool {
 	return n.host.MeetsFences && n.log.showsFences()
 }
@@ -77,12 +81,13 @@ func (l *log) showsFences() bool {
 	return l.levelsAt(max(l.lastChange(), 1) - 1).Active.Covers(LevelFences)
 }
 
-// withStandbys sets the Standby flag of the learners that a change adds or has demoted, and clears it for those that
-// the change promotes.
+// withStandbys sets the Standby flag, which marks a learner that is not about to be promoted, on the learners that a
+// change adds or has demoted. It clears the flag for those that the change promotes.
 //
-// A promotion thus follows an entry in which its learner is not on standby, and then a fence. So a disk copy that is
-// recent enough to pass the fence does not show that learner on standby, and a copy that does show a learner on standby
-// need not ask it. A demotion may never be committed, so only the entry after it sets the flag.
+// A promotion thus follows an entry in which its learner is not on standby, and then a fence, in which most hosts note
+// how far the leader's store has come. So a disk copy that is recent enough to pass the fence does not show that
+// learner on standby, and a copy that does show a learner on standby need not ask it for a newer log. A demotion may
+// never be committed, so only the entry after it sets the flag.
 func (n *Node) withStandbys(members backend.Membership, c Change) backend.Membership {
 	if !n.Levels().Active.Covers(LevelFences) {
 		return members
@@ -98,14 +103,16 @@ func (n *Node) withStandbys(members backend.Membership, c Change) backend.Member
 	return members
 }
 
-// mayDoWithout reports whether a roll call needs no answer from a learner, however many other hosts are silent.
+// mayDoWithout reports whether an election need not wait for a learner to say whether it has a newer log, however many
+// other hosts are silent. A learner on standby cannot have been promoted without other hosts exposing this disk as old.
 func (n *Node) mayDoWithout(learner backend.HostID) bool {
 	m, _ := n.members.Find(learner)
 	return m.Standby && n.restsOnFences()
 }
 
-// unconfirmedLearners yields the learners that may have been promoted since this log's end, after a fence that does not
-// expose this disk as old. It skips those whose answer to the roll call shows no newer log.
+// unconfirmedLearners yields the learners that may have been promoted since this log's end, even though no other host's
+// notes (see fence.go) expose this disk as old. It skips the learners that have been asked, and have shown no newer
+// log.
 func (n *Node) unconfirmedLearners(yield func(backend.HostID) bool) {
 	for host := range n.learners {
 		c := n.roll.hosts[host]
@@ -124,8 +131,8 @@ func (n *Node) hasUnconfirmedLearner() bool {
 }
 
 // isUnchecked reports whether other hosts may yet report that this replica's disk is an old copy. As a learner, the
-// replica then answers a roll call as if it were stale. It may have been promoted, and have fenced as the leader, since
-// its disk was copied.
+// replica then answers a candidate's question about its log (a roll call) as if its disk were known to be old. Since
+// the disk was copied, it may have been promoted, and have promoted others as the leader.
 func (n *Node) isUnchecked() bool {
 	return n.standing == backend.Unproven && !n.host.MeetsFences && n.lacksAnswersOfTwo()
 }

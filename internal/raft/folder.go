@@ -23,9 +23,9 @@ import (
 // beneath a volume, since the copy would have taken the watermark over. The copy may well be the stray store then, so
 // the original is only unproven: see judge.
 
-// From its highest bit down, a boot number has: a flag that says whether it names a folder, the folder's hash, a spare
-// bit that absorbs the carry when a boot is incremented, and random bits. If two folders have the same hash, they are
-// merely not told apart.
+// A boot number identifies one start of a host, and also the data folder that it runs in. From the highest bit down, it
+// has: a flag that says whether it names a folder, the folder's hash, a spare bit that absorbs the carry when the
+// number is incremented, and random bits. If two folders have the same hash, they are merely not told apart.
 const (
 	folderShift = 44
 	namesFolder = 1 << 63
@@ -40,8 +40,8 @@ func NewBoot(folder, random uint64) uint64 {
 	return namesFolder | folder<<folderShift | random&(1<<(folderShift-1)-1)
 }
 
-// folderOf returns a value that is equal for the boots of one folder, or 0 for a boot (one start of a replica) that
-// names no folder.
+// folderOf returns a value that is equal for the start ids (boots) of all processes that ran in one data folder, or 0
+// for an id that names no folder.
 func folderOf(boot uint64) uint64 {
 	if boot&namesFolder == 0 {
 		return 0
@@ -49,38 +49,41 @@ func folderOf(boot uint64) uint64 {
 	return boot >> folderShift
 }
 
-// hasMoved reports whether a boot names a folder, and its host's seat record names another folder or none.
+// hasMoved reports whether a replica's start id (boot) names a data folder, and the log's record of its host's store
+// (seat) names another folder or none.
 func hasMoved(seat *backend.Seat, boot uint64) bool {
 	return seat != nil && folderOf(boot) != 0 && folderOf(boot) != folderOf(seat.Boot)
 }
 
-// mayRecordMove reports whether a peer has moved to another folder, and the group has a quorum without it while its
-// Rejoin is committed.
+// mayRecordMove reports whether a peer has moved to another data folder, and the group has a quorum without it while
+// the Rejoin entry that records the move is committed.
 func (n *Node) mayRecordMove(p *peer) bool {
 	return hasMoved(n.seat(p.host), p.boot) && n.canSpare(p)
 }
 
 // canSpare reports whether the group has a quorum without a peer. Unlike servesWithout, it does not count a draining
-// voter, which is about to stop. If that voter stopped before it had acknowledged the peer's Rejoin, the group would
-// have to wait for its return, or for an operator to vouch.
+// voter, which is about to stop. If that voter stopped before it had acknowledged the entry that readmits the peer (its
+// Rejoin), the group would have to wait for the voter's return, or for an operator to declare a disk current.
 func (n *Node) canSpare(p *peer) bool {
 	return n.quorum(func(q *peer) bool { return q != p && n.inStep(q) && q.fitness != Draining })
 }
 
-// isElsewhere reports whether a seat record and a boot both name folders, and those folders differ.
+// isElsewhere reports whether the log's record of a member's store (seat) and a replica's start id (boot) both name
+// data folders, and those folders differ.
 func isElsewhere(seat *backend.Seat, boot uint64) bool {
 	return hasMoved(seat, boot) && folderOf(seat.Boot) != 0
 }
 
-// wasLeft reports whether an unproven replica, which has no sync watermark, was left behind while its host went on in
-// another folder. A host's real store may also miss a Rejoin, by crashing, but that Rejoin then names the store's own
-// folder.
+// wasLeft reports whether a replica whose disk might be old (unproven) is in a data folder that its host has abandoned
+// for another. The sign is that the replica has missed a Rejoin entry which names the other folder. A host's real store
+// may also miss a Rejoin, by crashing, but that entry then names the store's own folder.
 func wasLeft(seat *backend.Seat, boot uint64, claimed backend.Standing, ticket backend.Ticket) bool {
 	return claimed == backend.Unproven && isElsewhere(seat, boot) && hasMissed(seat, ticket)
 }
 
-// hasMissed reports whether a seat record is later than the proof in a replica's ticket (a replica's proof that its
-// store is the member's). After MeetRecovery a proof has no term, so only the indexes are compared.
+// hasMissed reports whether the log has confirmed a member's store (seat) at a later position than the replica's own
+// copy of that record (ticket) shows. After MeetRecovery the ticket's position has no term, so only the indexes are
+// compared.
 func hasMissed(seat *backend.Seat, ticket backend.Ticket) bool {
 	if ticket.Proof.Term == 0 {
 		return seat.Proof.Index > ticket.Proof.Index
@@ -88,13 +91,14 @@ func hasMissed(seat *backend.Seat, ticket backend.Ticket) bool {
 	return isLater(seat.Proof, ticket.Proof)
 }
 
-// inheritRecord runs as the replica starts, and keeps a moved store from being mistaken for an original that was left
-// behind.
+// inheritRecord runs as the replica starts, and keeps a store that was moved by copying from being mistaken for the
+// abandoned original.
 //
-// A store that is copied after a Rejoin, but before it has taken the ticket for that Rejoin, holds a later seat record
-// that names another folder. So does an original, once its leader has sent it the log. But an original loses its
-// acceptance before it syncs such a record, so a store that is still accepted is the copy. The copy takes the record as
-// its proof, and stays unproven. If it is old after all, it is no worse than any old disk after a reboot.
+// A store may be copied after a Rejoin entry has confirmed it, but before it has saved that confirmation as its ticket.
+// Its log then holds a later confirmation (seat record) that names another folder. So does the original's, once its
+// leader has sent it the log. But an original drops the operator's acceptance before it syncs such a record, so a store
+// that is still accepted is the copy. The copy takes the record into its ticket, and still counts as possibly old. If
+// it is old after all, it is no worse than any old disk after a reboot.
 func (n *Node) inheritRecord() {
 	if n.hasMetRecovery() {
 		return
@@ -105,18 +109,18 @@ func (n *Node) inheritRecord() {
 	}
 }
 
-// Inherits reports whether the ticket (a replica's proof that its store is the member's) that inheritRecord took is not
-// yet synced. Until it is, the replica appears stale although it is not.
+// Inherits reports whether a moved store has yet to sync the record that makes it the member's store: see
+// inheritRecord. Until it has, the replica appears to be on an old disk although it is not.
 func (n *Node) Inherits() bool {
 	return n.standing == backend.Unproven && n.saveStanding == n.standing && n.saveTicket != n.ticket
 }
 
-// isSupplanted reports whether another accepted store of this host, in another folder, has held the seat since this
-// store held it.
+// isSupplanted reports whether the log shows that this store has been replaced as the group's member by another store
+// of this host, in another folder, which an operator has accepted.
 //
-// A newly created replica, such as one made by a repair, has no ticket. It cannot tell such a seat record from the
-// records of the stores that preceded its own. So it decides only once its log has caught up, or has reached its own
-// Rejoin.
+// A newly created replica, such as one made by a repair, has no record of its own admission (ticket). It cannot tell a
+// successor's record from those of the stores that preceded its own. So it decides only once its log has caught up, or
+// has reached the Rejoin entry that admits it.
 func (n *Node) isSupplanted() bool {
 	if n.Standing() != backend.Stale {
 		return false
@@ -127,12 +131,13 @@ func (n *Node) isSupplanted() bool {
 	return last >= 0 && isElsewhere(&n.seats[last], n.boot) && hasMissed(&n.seats[last], n.saveTicket) && (n.standing != backend.Stale || caughtUp)
 }
 
-// hasLostAcceptance reports whether a peer now says that its store is not accepted, although its present boot was given
-// a new seat that was accepted. That happens when another group has shown the store to be an original that was left
-// behind. The result is false until the group has a quorum without the peer.
+// hasLostAcceptance reports whether a peer now says that its store is not accepted (confirmed by an operator to be on
+// the real volume), although the log has admitted this start of the peer as a new, accepted store. That happens when
+// another group has shown the store to be an original that was abandoned after a copy. The result is false until the
+// group has a quorum without the peer.
 //
-// An Accept entry then revokes the seat's acceptance. The replica keeps its seat and its standing, so no quorum is
-// lost, whichever host dies meanwhile.
+// An Accept entry then revokes the acceptance in the log. The replica still counts in quorums, so no quorum is lost,
+// whichever host dies meanwhile.
 func (n *Node) hasLostAcceptance(p *peer) bool {
 	if !p.disowned {
 		return false
@@ -141,9 +146,10 @@ func (n *Node) hasLostAcceptance(p *peer) bool {
 	return seat != nil && seat.Accepted && seat.Boot == p.boot && seat.Began == seat.Proof && n.canSpare(p)
 }
 
-// mayNotKnowItIsSupplanted reports whether a stale peer that claims to be accepted has yet to sync the seat record that
-// supplants it. A new record must wait for that. Otherwise both records could reach the peer in one snapshot, and a
-// snapshot that an earlier build has stored keeps only the later record.
+// mayNotKnowItIsSupplanted reports whether a peer on an old store, which still claims an operator's acceptance, has yet
+// to sync the log record that shows another store to have replaced it. A new record for the peer must wait until it
+// has. Otherwise both records could reach the peer in one snapshot, and a snapshot that an earlier build has stored
+// keeps only the later record.
 func (n *Node) mayNotKnowItIsSupplanted(p *peer) bool {
 	known := n.log.snapshot.Index
 	if changes := n.log.changes; len(changes) > 0 {

@@ -13,25 +13,25 @@ type Limits struct {
 	// LoadBytes is how much of the stored log is read at a time, to replay it or to send it to a follower that is behind. Only about
 	// that much is then in flight, so that catching up leaves room for other work.
 	LoadBytes int
-	// WindowBytes is the minimum size of a shared admission window, and the minimum sum of the windows of a shard's
-	// groups. A larger write counts as large. Idle groups may exceed a shared window by OvertakeBytes: see window.go in
-	// package replica.
+	// Admission control bounds the bytes of writes in flight with windows. WindowBytes is the minimum size of a window
+	// that groups share, and the minimum sum of the windows of an event loop's groups. A larger write counts as large.
+	// Idle groups may exceed a shared window by OvertakeBytes: see window.go in package replica.
 	WindowBytes, OvertakeBytes int
-	// LateBytes bounds the entries that a shard holds back, for batching, from the followers on one host that its
-	// quorums do not need. CalmBatches is how many batches go to every follower at once after a start, and after
-	// holding back has delayed a batch. See prompt.go.
+	// LateBytes bounds the entries that an event loop's leaders hold back, for batching, from the followers on one host
+	// that their quorums do not need. CalmBatches is how many batches go to every follower at once after a start, and
+	// after holding back has delayed a batch. See prompt.go.
 	LateBytes, CalmBatches int
-	// GraceBytes is how many bytes of entries a shard still accepts from its leaders after its disk has run out of room
-	// for any entry.
+	// GraceBytes is how many bytes of entries an event loop's followers still accept from their leaders after the disk
+	// has run out of room for any entry.
 	GraceBytes int
 	// Questions bounds the requests for a read index that a leader holds. It drops any more, and their askers repeat them.
 	Questions int
 
-	// Permits bounds how many of a shard's replicas may campaign, transfer their leadership or be woken at a time. The
-	// bound applies to each degree of urgency separately: see permit.go in package replica.
+	// Permits bounds how many of an event loop's replicas may campaign, transfer their leadership or be woken at a
+	// time. The bound applies to each degree of urgency separately: see permit.go in package replica.
 	Permits int
-	// SweepReplicas is how many replicas a shard ticks or reviews before it turns to other work. A shard with more
-	// replicas is called dense: see tick.go in package replica.
+	// SweepReplicas is how many replicas an event loop ticks or reviews before it turns to other work. An event loop
+	// with more replicas is called dense: see tick.go in package replica.
 	SweepReplicas int
 
 	// ApplyBytes bounds one job of a state machine, so that a hot group takes turns with the others.
@@ -48,9 +48,10 @@ type Limits struct {
 	// backend.ChunkBytes.
 	ChunkBytes int64
 	// PullChunks bounds the chunks that a snapshot transfer has requested at a time. Each transfer gets one, and a
-	// host's transfers from the same peer share the rest, so that their chunks fit the queue of that peer's bulk lane.
+	// host's transfers from the same peer share the rest, so that their chunks fit the send queue of that peer's
+	// connection for bulk data.
 	PullChunks int
-	// ServedChunks bounds the snapshot chunks that a shard reads for its peers at a time.
+	// ServedChunks bounds the snapshot chunks that an event loop reads for its peers at a time.
 	ServedChunks int
 
 	// Sessions bounds the clients that a group remembers, SessionRecords the requests of
@@ -105,9 +106,10 @@ const (
 	WeighBytes = 1 << 20
 )
 
-// These bounds are multiples or fractions of a shard's MaxPendingBytes.
+// These bounds are multiples or fractions of MaxPendingBytes, the limit on the bytes of an event loop's unfinished
+// requests.
 const (
-	// CacheFactor bounds the synced log that stays in memory.
+	// CacheFactor bounds the synced log that stays in memory, as a multiple of MaxPendingBytes.
 	CacheFactor = 2
 	// UnsyncedFactor bounds the writes that wait for the disk. Each leader may send 1/CreditParts of the remaining
 	// room, which is its credit. Beyond DropFactor a follower drops appends, since their leaders have ignored their

@@ -18,7 +18,8 @@ type log struct {
 	snapshot backend.Snapshot
 	// terms has the position of the first entry of each term after base.
 	terms []backend.Position
-	// changes has copies of the entries after the snapshot that change members, seats or levels.
+	// changes has copies of the entries after the snapshot that change the members, the records of their stores
+	// (seats), or the feature levels.
 	changes []backend.Entry
 
 	// tail has the entries that are in memory. It ends at last, and includes every entry that is not synced.
@@ -243,7 +244,7 @@ func (l *log) levelsAt(index uint64) backend.Levels {
 	return levels
 }
 
-// lastChange returns the index of the newest membership or level entry, or 0.
+// lastChange returns the index of the newest entry that changes the members or the feature level, or 0.
 func (l *log) lastChange() uint64 {
 	for i := len(l.changes) - 1; i >= 0; i-- {
 		if e := &l.changes[i]; reconfigures(e) {

@@ -6,7 +6,8 @@ package raft
 // out only a limited number at a time. A node needs no permit to reply. Lacking a permit only delays a node, so safety
 // does not depend on permits.
 
-// permit says whether a node lacks, waits for or holds a permit.
+// permit says whether a node lacks, waits for or holds one of the tokens that limit how many replicas campaign or wake
+// at once.
 type permit uint8
 
 const (
@@ -15,8 +16,8 @@ const (
 	permitHeld
 )
 
-// permitted reports whether the node holds a permit (a token that limits how many replicas campaign or wake at once),
-// and asks for one if it has none. If the owner refuses, the node waits for GivePermit.
+// permitted reports whether the node holds one of the tokens (permits) that limit how many replicas campaign or wake at
+// once, and asks for one if it has none. If the owner refuses, the node waits for GivePermit.
 func (n *Node) permitted() bool {
 	switch {
 	case n.permit != permitLacking:
@@ -28,26 +29,27 @@ func (n *Node) permitted() bool {
 	return n.permit == permitHeld
 }
 
-// leaderFound cancels a pending request for a permit (a token that limits how many replicas campaign or wake at once).
+// leaderFound cancels a pending request for permission to campaign, since the node now has a leader.
 func (p *permit) leaderFound() {
 	if *p == permitWanted {
 		*p = permitLacking
 	}
 }
 
-// WantsPermit reports whether the node waits for GivePermit. If it has no leader either, it needs no ticks until it
-// gets the permit.
+// WantsPermit reports whether the node waits for its owner's permission to campaign or to transfer its leadership
+// (GivePermit). If it has no leader either, it needs no ticks until then.
 func (n *Node) WantsPermit() bool { return n.permit == permitWanted }
 
-// GivePermit lets the node do what it has waited to do, and whatever else needs a permit, until TakePermit.
+// GivePermit allows the node to campaign, look for a leader or transfer its leadership until TakePermit, and resumes
+// whichever of those it was waiting to do.
 func (n *Node) GivePermit() {
 	n.permit = permitHeld
 	n.Rouse()
 	n.Tick(false)
 }
 
-// TakePermit revokes the node's permit. A pre-vote that is under way sends no more requests, but still counts its
-// replies.
+// TakePermit revokes the node's permission to campaign. A pre-vote that is under way sends no more requests, but still
+// counts its replies.
 func (n *Node) TakePermit() { n.permit = permitLacking }
 
 // CampaignsFirst reports whether no other voter is due to campaign before this node.

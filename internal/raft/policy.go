@@ -10,7 +10,7 @@ import (
 // This file connects a node to package leadership (the policy), which decides who should lead. The node gives the
 // policy a view of its group, and carries out the policy's verdict. No safety rule depends on either step.
 
-// Verdict is a decision of the policy.
+// Verdict is a decision of the leadership policy, such as to stay leader, transfer the leadership or resign.
 type Verdict = leadership.Verdict
 
 // Processor tells the policy how slow or starved its host is.
@@ -50,8 +50,9 @@ func (n *Node) SetDamaged(damaged bool) { n.damaged = damaged }
 // SetProbation says whether the replica's state is not trusted yet. Such a replica is healthy, but it leads only if no other can.
 func (n *Node) SetProbation(onProbation bool) { n.onProbation = onProbation }
 
-// view describes the group to the policy. All of a host's nodes fill the same View, so it is valid only until the next
-// call. Every leader does this on every beat (slow tick), so it sets each field in place, and copies no struct.
+// view describes the group to the leadership policy. All of a host's nodes fill the same View, so it is valid only
+// until the next call. Every leader calls it ten times per election timeout, so it sets each field in place, and copies
+// no struct.
 func (n *Node) view() *leadership.View {
 	v := &n.host.view
 	v.Group, v.Origin, v.Voters = &n.policy, n.origin(), (*voterSets)(n)
@@ -174,8 +175,8 @@ func (n *Node) PathFailing(host backend.HostID) {
 // flight. A follower passes this on to its leader in each heartbeat reply.
 func (n *Node) Strained(bytes int) { n.host.Policy.Strained(&n.policy, bytes) }
 
-// WriteGivenUp says that a write which was on its way has run out of time, here or at a follower.
-// A follower tells its leader on the data lane, so that the notice arrives after the write.
+// WriteGivenUp tells the leader's policy that a write in flight has timed out, here or at a follower. A follower sends
+// the notice on the connection that carries writes, so that it arrives after the write.
 func (n *Node) WriteGivenUp() {
 	if n.role == leader {
 		n.host.Policy.WriteGivenUp(&n.policy)
@@ -184,7 +185,7 @@ func (n *Node) WriteGivenUp() {
 	}
 }
 
-// SendProbe sends a path probe for the policy.
+// SendProbe sends the padding with which the leadership policy tests or times the network path to a host.
 func (h *Host) SendProbe(probe leadership.Probe) {
 	m := h.Envelope(probe.To, probe.Origin.Group, probe.Origin.Incarnation)
 	PathProbe{Timing: probe.Timing, Outbound: true}.Pack(m)

@@ -26,10 +26,12 @@ const (
 	demands
 )
 
-// roundsPerSurvey says how often a read round goes to every follower, so that the leader knows which are the quickest.
+// roundsPerSurvey says how often the heartbeats that confirm a read go to every follower, and not only to a quorum, so
+// that the leader knows which followers are the quickest.
 const roundsPerSurvey = 64
 
-// reached returns the highest index or round for which the peer has met a demand.
+// reached returns the highest log index that the peer has acknowledged, or the highest round of heartbeats that it has
+// confirmed, depending on d.
 func (p *peer) reached(d demand) uint64 {
 	if d == confirmation {
 		return p.readRound
@@ -37,8 +39,8 @@ func (p *peer) reached(d demand) uint64 {
 	return p.match
 }
 
-// goal is something that a leader needs a quorum to reach in one term. mark is a log index or a read round, depending
-// on demand.
+// goal is something that a leader needs a quorum to reach in one term. mark is a log index or the number of a round of
+// heartbeats for reads, depending on demand.
 type goal struct {
 	node   *Node
 	demand demand
@@ -61,20 +63,20 @@ func (g *goal) met() bool {
 
 func (n *Node) sendsEntries() bool { return n.role == leader && !n.halted() }
 
-// lateFollowers is the state that a shard's leaders share in order to delay sending to the followers that their quorums
-// do not need.
+// lateFollowers is the state that an event loop's leaders share in order to delay sending to the followers that their
+// quorums do not need.
 type lateFollowers struct {
 	routes map[backend.HostID]*route
 	// owing lists the routes to the hosts from which entries are being held back.
 	owing []*route
-	// bets lists the goals for which only the quickest followers were asked, in order of deadline. At its deadline, the
-	// other followers are asked too.
+	// bets lists the writes and reads that were sent only to the quickest followers, in order of deadline. If one has
+	// no quorum at its deadline, it is sent to the other followers too.
 	bets []bet
-	// calm counts, for each demand, the batches since a batch was last slowed down because a follower had been left
-	// out.
+	// calm counts, for writes and for reads, the batches since a batch was last slowed down because it was not sent to
+	// every follower.
 	calm [demands]int
-	// rolloutUntil is RolloutTime after this host or a follower was last seen draining or copying its store. Until
-	// then, every follower is sent to at once.
+	// rolloutUntil is when a rolling upgrade is assumed to be over: RolloutTime after this host or a follower was last
+	// seen draining or copying its store. Until then, entries are sent to every follower at once.
 	rolloutUntil time.Duration
 	// appendGap is a moving average of the time between the rounds in which the shard's leaders append. The last was at appendedAt.
 	appendGap, appendedAt time.Duration
@@ -93,8 +95,8 @@ func (n *Node) appendsOverlap(self *peer) bool {
 	return 2*l.appendGap < sync
 }
 
-// noteFitness turns off delayed sending for RolloutTime when a host is draining or copying its store. That also covers
-// the steps of a rollout in between, in which every host is fit.
+// noteFitness stops the holding back of entries from followers for RolloutTime when a host is draining or copying its
+// store. That time also covers the steps of a rolling upgrade in between, in which every host is fit.
 func (h *Host) noteFitness(f Fitness) {
 	if f == Draining || f == Copying {
 		h.late.rolloutUntil = h.In(RolloutTime)
@@ -187,8 +189,8 @@ func (n *Node) startReadRound() {
 }
 
 // betOnQuickest finds the quickest quorum for a goal, and calls spare for each peer outside it, except those for which
-// anyway is true. It spares no peer unless the group is steady, and sparing peers has not recently slowed the shard
-// down.
+// anyway is true. The caller delays its messages to the spared peers. No peer is spared unless every voter is healthy
+// (see steady), and sparing peers has not recently slowed a batch down.
 func (n *Node) betOnQuickest(g goal, anyway func(*peer) bool, spare func(*peer)) {
 	l := &n.host.late
 	if l.calm[g.demand]++; l.calm[g.demand] <= n.host.Limits.CalmBatches || !n.steady() {
@@ -245,8 +247,8 @@ func (n *Node) makeAllPrompt() {
 	}
 }
 
-// wakeLate sends the delayed followers the entries or the read round that the quickest followers have already been
-// sent.
+// wakeLate sends the delayed followers the entries, or the heartbeat for a read, that the quickest followers have
+// already been sent.
 func (n *Node) wakeLate(d demand) {
 	for i := range n.peers {
 		switch p := &n.peers[i]; {

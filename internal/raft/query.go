@@ -8,7 +8,7 @@ var LevelQuery = backend.Level{Protocol: 3, App: 1}
 
 // Query asks another replica to run a read, for a replica that may not answer from its own state.
 type Query struct {
-	// Number identifies the read within the sender's boot (one start of a replica).
+	// Number identifies the read among those since the sender's replica started.
 	Number uint64
 	// Stale allows an answer from whatever the receiver has applied.
 	Stale bool

@@ -12,9 +12,10 @@ import "github.com/afloat-raft/afloat/backend"
 
 // asker tracks a replica's own requests for a read index (its questions). Always answered <= sent <= asked.
 type asker struct {
-	// These are the numbers of the last question that was asked, sent to the present leader, and answered.
+	// asked, sent and answered are the numbers of the last request for a read index that was made, sent to the present
+	// leader, and answered.
 	asked, sent, answered uint64
-	// index is the read index that the last answered question received.
+	// index is the read index that the last answered request received.
 	index uint64
 	// overloaded means that the last reply came from a leader whose host was overloaded.
 	overloaded bool
@@ -25,19 +26,19 @@ func (a *asker) ask() uint64 {
 	return a.asked
 }
 
-// waits reports whether some question has no answer yet.
+// waits reports whether some request for a read index has no answer yet.
 func (a *asker) waits() bool { return a.answered < a.asked }
 
-// askAgain causes the unanswered questions to be sent again.
+// askAgain causes the unanswered requests for a read index to be sent again.
 func (a *asker) askAgain() { a.sent = a.answered }
 
-// takeUnsent returns the latest question, unless it has been sent already.
+// takeUnsent returns the number of the latest request for a read index, unless it has been sent already.
 func (a *asker) takeUnsent() (question uint64, ok bool) {
 	ok, a.sent = a.sent < a.asked, a.asked
 	return a.asked, ok
 }
 
-// noteAnswer records the read index for a question, unless a later question has already been answered.
+// noteAnswer records the read index for a request (question), unless a later request has already been answered.
 func (a *asker) noteAnswer(question, index uint64) {
 	if question > a.answered {
 		a.answered, a.index, a.sent = question, index, max(a.sent, question)
@@ -46,21 +47,22 @@ func (a *asker) noteAnswer(question, index uint64) {
 
 // readRounds is a leader's state for confirming read indexes with rounds of heartbeats.
 type readRounds struct {
-	// current is the round that heartbeats now carry. It never falls within a boot (one start of a replica).
+	// current is the number of the round that heartbeats now carry. It never falls until the replica restarts.
 	current uint64
-	// waiting has the unanswered questions in their order of arrival, and so of their rounds.
+	// waiting has the unanswered requests for a read index in their order of arrival, and so of their heartbeat rounds.
 	waiting []question
 }
 
-// question is a request for a read index, which token identifies within the asker's boot. It is answered once a quorum
-// has confirmed round, which had not begun when the request arrived.
+// question is a request for a read index. boot identifies the start of the asking replica, and token the request. It is
+// answered once a quorum has replied to the heartbeats numbered round, which had not been sent when the request
+// arrived.
 type question struct {
 	from               backend.HostID
 	boot, token, round uint64
 }
 
-// queue adds a question for the next round. If limit questions are already waiting, it drops the new one, whose asker
-// will repeat it.
+// queue adds a request for a read index, to be confirmed by the next round of heartbeats. If limit requests are already
+// waiting, it drops the new one, whose sender will repeat it.
 func (r *readRounds) queue(from backend.HostID, boot, token uint64, limit int) {
 	if len(r.waiting) < limit {
 		r.waiting = append(r.waiting, question{from: from, boot: boot, token: token, round: r.current + 1})
@@ -105,7 +107,8 @@ func (n *Node) startRound() {
 	n.broadcastHeartbeat()
 }
 
-// confirmReads starts a round for new questions, and answers the questions whose round a quorum has confirmed.
+// confirmReads starts a round of heartbeats for new requests for a read index, and answers the requests whose round a
+// quorum has confirmed.
 func (n *Node) confirmReads() {
 	waiting := n.rounds.waiting
 	if len(waiting) == 0 {

@@ -2,8 +2,9 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
-// Rest reports whether Flush would find nothing to do, even though the node has handled a beat (slow tick), a heartbeat
-// or a heartbeat reply. The owner may then skip Flush, which is most of what an idle group costs below LevelSleep.
+// Rest reports whether Flush would find nothing to do, even though the node has handled a timer tick, a heartbeat or a
+// heartbeat reply. The owner may then skip Flush, which is most of what an idle group costs at the protocol levels that
+// do not let it quiesce (below LevelSleep).
 func (n *Node) Rest() bool {
 	rests := !n.halted() && n.leader != 0 && n.permit == permitLacking && n.isSettled() && !n.versions.unsaved()
 	if n.role == leader {

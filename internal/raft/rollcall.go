@@ -26,8 +26,9 @@ import (
 // younger than every restore. An unproven replica also withholds its pre-vote until it has held a roll call itself,
 // since a candidate of an earlier build holds none.
 
-// rollCall is the state of the roll call that a replica without a leader holds among its learners. Its probes are sent
-// in rounds, whose numbers rise within a boot (one start of a replica).
+// rollCall is the state of a replica without a leader that asks its learners whether they have a newer log, before an
+// election that counts a possibly old disk. Its probes are sent in rounds, whose numbers rise until the replica
+// restarts.
 type rollCall struct {
 	// round is the last round that was sent. beganAt is when the first was sent, and nextAt is the earliest time for
 	// the next.
@@ -38,7 +39,7 @@ type rollCall struct {
 	hosts map[backend.HostID]calledHost
 }
 
-// calledHost is what one learner has been asked in a roll call, and what it has answered.
+// calledHost is what one learner has been asked about the end of its log before an election, and what it has answered.
 type calledHost struct {
 	// asked is the last round in which the host was probed, and answered the last that it answered. pinged is the last
 	// in which it was sent a heartbeat as well: see callRoll.
@@ -62,19 +63,19 @@ func (c calledHost) outdoes(last backend.Position) bool {
 	return isLater(c.last, last)
 }
 
-// hasForgotten reports whether a learner that has a seat (the log's record of which store is the member's) in this log
-// has answered as stale, or as having no replica. It may have been promoted and then erased, so its answer proves
-// nothing. A learner without a seat cannot have been promoted.
+// hasForgotten reports whether a learner whose store is on record in this log (it has a seat) has answered that its
+// disk is empty or old, or that it has no replica. It may have been promoted and then erased, so its answer proves
+// nothing. A learner whose store is not on record cannot have been promoted.
 func (n *Node) hasForgotten(host backend.HostID) bool {
 	c := n.roll.hosts[host]
 	return (c.left || c.stale) && n.seat(host) != nil
 }
 
-// rollNumberShift is how many low bits of a probe's number hold the round. The boot (one start of a replica) is in the
-// bits above.
+// rollNumberShift is how many low bits of a probe's number hold the round. The bits above identify the replica's
+// present start, so that answers from before a restart are ignored.
 const rollNumberShift = 20
 
-// learners yields the hosts that a roll call asks.
+// learners yields the group's learners other than this host. A candidate asks them whether they have a newer log.
 func (n *Node) learners(yield func(backend.HostID) bool) {
 	for _, m := range n.members {
 		if m.Role == backend.Learner && m.Host != n.host.ID && !yield(m.Host) {
@@ -83,8 +84,8 @@ func (n *Node) learners(yield func(backend.HostID) bool) {
 	}
 }
 
-// maySkip reports whether a roll call can finish although the group's only learner is silent. That learner first gets
-// an election timeout in which to answer.
+// maySkip reports whether an election may go ahead although the group's only learner has not said whether it has a
+// newer log. That learner first gets an election timeout in which to answer.
 //
 // If a log with 2k+1 voters lacks a committed entry, then k+1 of those voters are on old disks. They are a minority of
 // the present group only if two learners have been promoted, so a single learner is harmless. With more learners, no
@@ -102,10 +103,10 @@ func (n *Node) maySkip() bool {
 	return waited && !n.joint() && learners <= 1 && voters%2 == 1
 }
 
-// objections returns what keeps a log that ends at last from being elected, given the roll call's answers from the
-// round since on. That is either a host which is still answering with a newer log, or the silent hosts if there are too
-// many. A host with a newer log counts as silent once it stops answering, or if it is unsure (see calledHost). So does
-// a host that has forgotten its seat (the log's record of which store is the member's).
+// objections returns what keeps a log that ends at last from being elected, given what the learners have said about
+// their own logs from the round since on. That is either a host which is still answering with a newer log, or the
+// silent hosts if there are too many. A host with a newer log counts as silent once it stops answering, or if its newer
+// entries may never have been committed (calledHost.unsure). So does a host that has lost its data: see hasForgotten.
 func (n *Node) objections(last backend.Position, since uint64) (newer backend.HostID, silent []backend.HostID) {
 	for host := range n.learners {
 		switch c := n.roll.hosts[host]; {
@@ -126,7 +127,8 @@ func (n *Node) rollObjectsTo(last backend.Position, since uint64) bool {
 	return newer != 0 || silent != nil
 }
 
-// awaitsRollCall reports whether a pre-vote that has a quorum must wait for the roll call. It begins one if need be.
+// awaitsRollCall reports whether a pre-vote whose quorum depends on a possibly old disk must wait for the learners to
+// say whether they have a newer log. It begins to ask them if need be.
 func (n *Node) awaitsRollCall() bool {
 	if n.provenQuorum(func(p *peer) bool { return p.answer == granted }) {
 		return false
@@ -137,8 +139,8 @@ func (n *Node) awaitsRollCall() bool {
 	return n.rollObjectsTo(n.log.lastPosition(), n.roll.since)
 }
 
-// rollSince returns the first round whose answers this replica needs, or 0 if it needs no roll call. An unproven
-// replica that has just started waits for listenTime before it begins one.
+// rollSince returns the first round of questions to the learners whose answers this replica needs, or 0 if it need not
+// ask. A replica that has just started on a possibly old disk waits for listenTime before it asks.
 func (n *Node) rollSince() uint64 {
 	if n.roll.since == 0 && n.standing == backend.Unproven && n.leader == 0 && n.host.Now >= n.hearsay.listensUntil {
 		return 1
@@ -179,9 +181,9 @@ func (n *Node) callRoll() {
 }
 
 // lastForRollCall returns the log position that this replica reports in answer to a probe. A power failure may leave a
-// learner with an entry that no voter has synced, and a learner cannot be elected. So in a roll call, a replica that is
-// a learner according to both logs reports only what is committed. After a start it knows of few commits, but
-// membership changes happen one at a time, so all but the last are committed.
+// learner with an entry that no voter has synced, and a learner cannot be elected. So when a candidate asks before an
+// election (a roll call), a replica that is a learner according to both logs reports only what is committed. After a
+// start it knows of few commits, but membership changes happen one at a time, so all but the last are committed.
 func (n *Node) lastForRollCall(probe RecoveryProbe) backend.Position {
 	if probe.RollCall && !n.mayBeVoter() {
 		committed := max(min(n.commit, n.log.last), n.log.settledMembersChange())
@@ -207,7 +209,8 @@ func (n *Node) onMissingInRollCall(host backend.HostID) {
 	}
 }
 
-// PeerEmpty says that a host has just been found with an empty store. It reports whether a roll call was waiting for that host.
+// PeerEmpty says that a host has just been found with an empty store. It reports whether this replica was waiting for
+// that host to say whether it has a newer log.
 func (n *Node) PeerEmpty(host backend.HostID) bool {
 	c := n.roll.hosts[host]
 	if c.asked == c.answered || n.halted() {
@@ -226,7 +229,8 @@ func (n *Node) noteRollAnswer(host backend.HostID, round uint64, reply RecoveryP
 	}
 }
 
-// awaitedInRollCall says what this replica's roll call waits for, and what an operator can do about that, or returns "".
+// awaitedInRollCall says which learners keep this replica from voting, by a newer log or by silence, and what an
+// operator can do about that. It returns "" if none does.
 func (n *Node) awaitedInRollCall() string {
 	since := n.rollSince()
 	if since == 0 || n.roll.round <= since { // Every host gets one round in which to answer.
@@ -247,10 +251,10 @@ func silentLearners(hosts []backend.HostID) string {
 }
 
 // mayOutgrow reports whether this leader may change its voters to those of target. If the larger group tolerates more
-// old disks than the present one, every voter that stays must first have the entries that added the new voters and gave
-// them seats. Otherwise a voter that was away throughout would, like the old disks, know nobody to ask in a roll call.
-// A group of one or two voters is exempt, since it never counts an unproven voter. So is a group that only regains one
-// voter after it has shrunk.
+// old disks than the present one, every voter that stays must first have the entries that added the new voters and
+// recorded their stores. Otherwise a voter that was away throughout would, like the old disks, know nobody to ask for a
+// newer log before an election. A group of one or two voters is exempt, since it never counts a voter whose disk might
+// be old. So is a group that only regains one voter after it has shrunk.
 //
 // The error names a voter that has been silent for too long to wait for.
 func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
@@ -289,7 +293,8 @@ func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
 	return true, nil
 }
 
-// noteSize updates n.shrunk. It is called with each membership that is about to replace the present one.
+// noteSize records whether the last change in the number of voters was a decrease. It is called with each membership
+// that is about to replace the present one.
 func (n *Node) noteSize(next backend.Membership) {
 	size := func(members backend.Membership) (voters int) {
 		for _, m := range members {

@@ -21,8 +21,8 @@ func (n *Node) OutOfRoom() bool {
 	return anyFull && !n.quorum(func(p *peer) bool { return p.fitness != Full && n.answers(p) })
 }
 
-// NoCredit is the smallest credit, of one byte, since 0 means no limit. Together with the fitness Full, it says that
-// the host has no room even for deletes.
+// NoCredit is the smallest number of bytes in flight that a follower can allow its leader, since 0 means no limit.
+// Together with the fitness Full, it says that the host has no disk space even for deletes.
 const NoCredit = 1
 
 func (p *peer) exhausted() bool { return p.fitness == Full && p.credit == NoCredit }

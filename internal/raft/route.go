@@ -6,8 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// route is what a shard's leaders know of one host, which may be their own: how quickly it answers, and which of them are keeping
-// entries back from it. See prompt.go.
+// route is what an event loop's leaders know of one host, which may be their own: how quickly it answers, and which of
+// them are holding entries back from it for batching. See prompt.go.
 type route struct {
 	host   backend.HostID
 	timers [demands]stopwatch
@@ -71,8 +71,8 @@ func (n *Node) startTiming(p *peer, g goal, reliedOn bool) {
 }
 
 // timeAnswers stops the stopwatches whose requests this leader's peers have answered. It must be called before those
-// answers are counted in a quorum. If an answer was slow, and its goal was met without it, then asking a delayed
-// follower would have been quicker. The shard then delays no follower for [Limits.CalmBatches] batches, so that such
+// answers are counted in a quorum. If an answer was slow, and a quorum was reached without it, then asking every
+// follower at once would have been quicker. The event loop then does so for [Limits.CalmBatches] batches, so that such
 // cases stay too rare to move the 99th percentile.
 func (n *Node) timeAnswers() {
 	for i := range n.peers {
@@ -102,7 +102,7 @@ func (r *route) owe(n *Node, p *peer, bytes int) {
 	p.owed, r.debtors = true, append(r.debtors, n)
 }
 
-// pay sends all the entries that were kept back.
+// pay sends this host all the entries that the leaders have held back from it for batching.
 func (r *route) pay() {
 	for _, n := range r.debtors {
 		if p := n.peer(r.host); p != nil && n.sendsEntries() {

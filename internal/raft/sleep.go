@@ -24,7 +24,7 @@ import (
 // LevelSleep is the protocol level from which idle groups sleep, and so send no heartbeats.
 var LevelSleep = backend.Level{Protocol: 3, App: 1}
 
-// sleep is a node's state in the protocol above. None of it is stored.
+// sleep is a node's state in the protocol by which an idle group stops its heartbeats and timers. None of it is stored.
 type sleep struct {
 	asleep bool
 	// trusted means that the node has made or taken an offer to sleep since it started, so other members may be asleep
@@ -35,17 +35,18 @@ type sleep struct {
 	// owesWord means that a message is due: from a leader, a heartbeat to its followers; from a follower, the answer to
 	// its leader's offer.
 	owesWord bool
-	// accepted and onProbation are the values of Host.Accepted and Node.onProbation when the node fell asleep. A change
-	// to either wakes it.
+	// accepted (an operator has confirmed the store) and onProbation (the replica's state is not trusted yet) are as
+	// they were when the node fell asleep. A change to either wakes it.
 	accepted, onProbation bool
 	// offer, unless 0, is the number of the offer to sleep that this leader has made, or that this follower has yet to
 	// take. offers counts the offers that this node has made.
 	offer, offers uint64
-	// since is when the offer was made or received, and last is where the leader's log ended then. On a leader, round
-	// was its read round then.
+	// since is when the offer to sleep was made or received, and last is where the leader's log ended then. On a
+	// leader, round was its round of heartbeats for reads then.
 	since       time.Duration
 	last, round uint64
-	// leaderBoot is the Host.Boot of the leader whose offer this follower has received.
+	// leaderBoot identifies the start of the process (Host.Boot) whose offer to sleep this follower has received, so
+	// that a restart of the leader is noticed.
 	leaderBoot uint64
 }
 
@@ -55,8 +56,8 @@ func (n *Node) Asleep() bool { return n.sleep.asleep }
 // AsleepSince returns when a sleeping node last checked on the other members, by making or receiving an offer to sleep.
 func (n *Node) AsleepSince() time.Duration { return n.sleep.since }
 
-// Doze takes the next step towards sleep. The owner calls it after each Flush, with willing set if it allows the node
-// to sleep. willing must be false below LevelSleep.
+// Doze takes the next step towards quiescing an idle group (sleep). The owner calls it after each Flush, with willing
+// set if it allows the node to sleep. willing must be false while the group's protocol level is below LevelSleep.
 func (n *Node) Doze(willing bool) {
 	switch s := &n.sleep; {
 	case s.asleep || !willing && s.offer == 0 && !s.owesWord || n.halted():
@@ -138,7 +139,8 @@ func (n *Node) isAway(p *peer) bool {
 	return !n.isSelf(p) && n.contact(p.host).gone() && (p.boot == 0 || !n.answers(p))
 }
 
-// seatIsOutdated reports whether a peer that is proven still needs a Rejoin or Accept entry: see seatPeers.
+// seatIsOutdated reports whether the log's record of a peer's store needs a Rejoin or Accept entry, although the peer
+// already counts in quorums: see seatPeers.
 func (n *Node) seatIsOutdated(p *peer) bool {
 	return p.ticket.Vouched && n.servesWithout(p) || n.mayRecordMove(p) || n.hasLostAcceptance(p) && n.acceptedMajority(n.members, p.host)
 }
@@ -194,8 +196,8 @@ func (n *Node) onSleepReply(p *peer, m *Message) {
 	}
 }
 
-// sleepsWith reports whether a peer has taken this leader's offer to sleep, and its host is still answering pulses
-// without having restarted.
+// sleepsWith reports whether a peer has taken this leader's offer to sleep, and its host is still answering the
+// host-to-host heartbeats without having restarted.
 func (n *Node) sleepsWith(p *peer) bool {
 	if n.isSelf(p) {
 		return true
@@ -282,8 +284,8 @@ func (n *Node) Recall() {
 	}
 }
 
-// recallPeer treats a host's pulse replies as heartbeat replies of its replica. A replica that was away when the group
-// fell asleep, or has restarted since, counts as down until it replies itself.
+// recallPeer treats a host's replies to host-to-host heartbeats as heartbeat replies of its replica. A replica that was
+// away when the group fell asleep, or has restarted since, counts as down until it replies itself.
 func (n *Node) recallPeer(p *peer, c *contact) {
 	if p.down = c.suspected || p.sleepsOn == 0 || c.boot != p.sleepsOn; p.sleepsOn != 0 && c.heardAt > p.heardAt {
 		if p.heardAt, p.credit = c.heardAt, c.credit; p.fitness < Damaged { // Damaged and worse describe the replica, not its host, so keep those.
@@ -351,9 +353,9 @@ func (n *Node) endSleep() {
 	s.asleep, s.owesWord, s.offer = false, false, 0
 }
 
-// keepOthersAwake runs on each beat (slow tick) of a node that is awake. A follower that misses its leader's heartbeats
-// wakes that leader. A replica that has stopped wakes every member, since its host's pulses would otherwise suggest
-// that it still serves.
+// keepOthersAwake runs on each slow timer tick of a node that is awake. A follower that misses its leader's heartbeats
+// wakes that leader. A replica that has stopped wakes every member, since the host-to-host heartbeats would otherwise
+// suggest that it still serves.
 func (n *Node) keepOthersAwake(heartbeats bool) {
 	switch {
 	case !n.sleep.trusted:

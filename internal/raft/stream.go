@@ -6,7 +6,8 @@ import "github.com/afloat-raft/afloat/backend"
 // is offered with a header that is marked Thin.
 var LevelStreams = backend.Level{Protocol: 3, App: 1}
 
-// NeedsStream returns a peer that can catch up only by a snapshot, and can be offered a stream, or 0. It prefers one that writes wait for.
+// NeedsStream returns a peer that can catch up only by a snapshot, and can be offered one that is written while it is
+// pulled (a stream), or 0. It prefers a peer that writes wait for.
 func (n *Node) NeedsStream() (host backend.HostID, urgent bool) {
 	for i := range n.peers {
 		switch p := &n.peers[i]; {
@@ -21,7 +22,8 @@ func (n *Node) NeedsStream() (host backend.HostID, urgent bool) {
 	return host, false
 }
 
-// OfferStream offers a peer a stream in place of the current snapshot, for as long as this node leads. A nil header withdraws the offer.
+// OfferStream offers a peer a snapshot that is written while it is pulled (a stream) in place of the stored one, for as
+// long as this node leads. A nil header withdraws the offer.
 func (n *Node) OfferStream(host backend.HostID, header *backend.Snapshot) {
 	if p := n.peer(host); p != nil && n.role == leader {
 		p.stream = header
@@ -29,8 +31,8 @@ func (n *Node) OfferStream(host backend.HostID, header *backend.Snapshot) {
 	}
 }
 
-// StreamedPeer reports whether this node leads, and a peer that it has offered a stream has yet to install it or to
-// reach the index upTo. It also reports whether that peer answers.
+// StreamedPeer reports whether this node leads, and a peer that it has offered a streamed snapshot has yet to install
+// it or to reach the index upTo. It also reports whether that peer answers.
 func (n *Node) StreamedPeer(host backend.HostID, upTo uint64) (behind, answers bool) {
 	p := n.peer(host)
 	if p == nil || p.stream == nil || n.role != leader {

@@ -33,14 +33,14 @@ type hearsay struct {
 	// witness is the candidate with the newest log among those that this replica must not help to outvote (see
 	// noteWitness). It counts for an election timeout after its last pre-vote request.
 	witness witness
-	// newest is the newest log that a candidate has reported to this replica while the replica was unproven, and the
-	// last host to report it. It is cleared when a leader is found.
+	// newest is the newest log that a candidate has reported to this replica while the replica's disk might be old, and
+	// the last host to report it. It is cleared when a leader is found.
 	newest witness
-	// listensUntil is when a replica that has started unproven stops waiting for candidates with a newer log.
+	// listensUntil is when a replica that has started on a possibly old disk stops waiting for candidates with a newer
+	// log.
 	listensUntil time.Duration
-	// shown is the newest log that a candidate has reported in the present term, and shownBy is that candidate's boot
-	// (one start of a replica). shown.at is when the candidate last seemed to have lost part of that log, or 0: see
-	// hasGoneBack.
+	// shown is the newest log that a candidate has reported in the present term, and shownBy identifies the start of
+	// that candidate. shown.at is when the candidate last seemed to have lost part of that log, or 0: see hasGoneBack.
 	shown   witness
 	shownBy uint64
 }
@@ -79,16 +79,15 @@ func (s *hearsay) lacksWitnessedLog(h *Host, last backend.Position) bool {
 	return isLater(s.witness.last, last) && !h.Elapsed(Timeout, s.witness.at)
 }
 
-// noteShown records the log that one boot (one start of a replica) of a candidate has reported, if it is the newest so
-// far.
+// noteShown records the log that one start (boot) of a candidate has reported, if it is the newest so far.
 func (s *hearsay) noteShown(host backend.HostID, boot uint64, last backend.Position) {
 	if isLater(last, s.shown.last) {
 		s.shown, s.shownBy = witness{host: host, last: last}, boot
 	}
 }
 
-// hasShownMore reports whether this boot of a host has earlier reported a log that is newer than last, and that ends in
-// term.
+// hasShownMore reports whether this start (boot) of a host has earlier reported a log that is newer than last, and that
+// ends in term.
 func (s *hearsay) hasShownMore(host backend.HostID, boot, term uint64, last backend.Position) bool {
 	return host == s.shown.host && boot == s.shownBy && term == s.shown.last.Term && isLater(s.shown.last, last)
 }
@@ -97,11 +96,11 @@ func (s *hearsay) noteGoneBack(h *Host) { s.shown.at = h.Now }
 
 // noteWitness decides whether the sender of a pre-vote has a newer log that this replica must not help to outvote.
 //
-// A quorum with an unproven replica needs every voter in its log, so any of those voters can stop the election by
-// itself. The senders that matter are those which this log does not list as voters. But a quorum that depends on an
-// operator's vouching can also outvote a voter of its own log. That voter first gets a turn to be elected (see
-// awaitsWitnesses). It counts here if it gets this replica's replies and still has no quorum, as when its own log does
-// not recognize the vouched ticket.
+// A quorum that counts a possibly old disk needs every voter in its log, so any of those voters can stop the election
+// by itself. The senders that matter are those which this log does not list as voters. But a quorum that depends on an
+// operator's assurance that disks are current (vouching) can also outvote a voter of its own log. That voter first gets
+// a turn to be elected (see awaitsWitnesses). It counts here if it gets this replica's replies and still has no quorum,
+// as when its own log does not recognize the store that was vouched for.
 func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
 	if newest := &n.hearsay.newest; n.saveStanding == backend.Unproven && (from == newest.host || !isLater(newest.last, ask.Last)) {
 		*newest = witness{host: from, last: ask.Last}
@@ -114,9 +113,9 @@ func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
 	}
 }
 
-// OutdoneBy returns the host that has reported a newer log than this replica's, if vouching for this replica could lose
-// that log. Otherwise it returns 0. A newer log blocks an election only while its host asks for votes, so the caller
-// should refuse to vouch while that host is silent.
+// OutdoneBy returns the host that has reported a newer log than this replica's, if declaring this replica's disk
+// current (vouching) could lose that log. Otherwise it returns 0. A newer log blocks an election only while its host
+// asks for votes, so the caller should refuse to vouch while that host is silent.
 func (n *Node) OutdoneBy() backend.HostID {
 	if n.standing != backend.Unproven || n.leader != 0 || n.compareLog(n.hearsay.newest.last) <= 0 {
 		return 0
@@ -124,9 +123,10 @@ func (n *Node) OutdoneBy() backend.HostID {
 	return n.hearsay.newest.host
 }
 
-// missesNewerLog reports whether an operator has vouched for this replica, and a log that ends at last is older than
-// one reported to the replica before that. The operator may be wrong, and the newer log may be the only one with some
-// write. Its host may fall silent just after the vouching, so only a leader, or a restart of this host, ends this wait.
+// missesNewerLog reports whether an operator has declared this replica's disk current, and a log that ends at last is
+// older than one reported to the replica before that. The operator may be wrong, and the newer log may be the only one
+// with some write. Its host may fall silent just afterwards, so only a leader, or a restart of this host, ends this
+// wait.
 func (n *Node) missesNewerLog(last backend.Position) bool {
 	return n.ticket.Vouched && isLater(n.hearsay.newest.last, last)
 }
@@ -134,10 +134,9 @@ func (n *Node) missesNewerLog(last backend.Position) bool {
 // ListenAgain restarts the wait for candidates with a newer log, as if the replica had just started: see listenTime.
 func (n *Node) ListenAgain() { n.hearsay.listensUntil = n.host.In(listenTime) }
 
-// hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than the same boot (one start of a
-// replica) of its sender has already reported. Within a term, a log that ends in that term is truncated only to remove
-// a Rejoin. So either the message is late, and can be refused at no cost, or the sender's machine was restored together
-// with its memory.
+// hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than its sender has already reported
+// since it last started. Within a term, a log that ends in that term is truncated only by takeBackRejoins. So either
+// the message is late, and can be refused at no cost, or the sender's machine was restored together with its memory.
 func (n *Node) hasGoneBack(m *Message, last backend.Position) bool {
 	if m.Type == MsgPreVote && last.Term == n.term {
 		n.hearsay.noteShown(m.From, m.Boot, last)
@@ -194,7 +193,8 @@ func (n *Node) withheld() string {
 	return ""
 }
 
-// besideAnswers puts any wait for the hosts' answers before a wait for a newer log, since it keeps this replica from electing that log too.
+// besideAnswers prefixes the status text about a newer log with the text about any hosts that have yet to say whether
+// this disk is old. Their silence keeps this replica from electing the newer log too.
 func (n *Node) besideAnswers(newerLog string) string {
 	if answers := n.awaitedAnswers(); answers != "" {
 		return answers + ". Besides, " + newerLog

@@ -10,12 +10,12 @@ import (
 type durability struct {
 	versions versions
 	floor    floor
-	// The next write stores these, and they become the node's standing (whether the disk is known to be current) and
-	// ticket once that write is synced.
+	// saveStanding (how far the disk is trusted) and saveTicket (the copy of the log record that makes this store the
+	// member's) go into the next write. They take effect once that write is synced.
 	saveStanding backend.Standing
 	saveTicket   backend.Ticket
-	// staleSince, unless 0, is the version of the state record that MakeStale created. Synced ignores the standings of
-	// earlier writes.
+	// staleSince, unless 0, is the version of the state record in which MakeStale marked the disk as old. Synced must
+	// not let an earlier write undo that mark.
 	staleSince uint32
 }
 
@@ -24,7 +24,7 @@ type durability struct {
 type versions struct {
 	// latest is the version in memory, saved is the last that was handed to the store, and synced is the last that is durable.
 	latest, saved, synced uint32
-	// promised is the version that last changed the incarnation, the term or the vote.
+	// promised is the version that last changed the group's history id (incarnation), the term or the vote.
 	promised uint32
 }
 
@@ -43,7 +43,8 @@ func (v *versions) isSynced(version uint32) bool { return version <= v.synced }
 // floor is the feature level that this replica makes its store promise to support (pin), so that no release which lacks
 // that level opens the store. Always wanted >= saved >= pinned, and none of them ever falls.
 type floor struct {
-	// wanted is what the replica needs, saved is what it has asked the store for, and pinned is what is durable.
+	// wanted is the feature level that the replica needs, saved is the level that it has asked the store to promise,
+	// and pinned is the level whose promise is durable.
 	wanted, saved, pinned backend.Level
 }
 
@@ -57,11 +58,11 @@ type Write struct {
 	// Pin, unless zero, is a feature level that the store must durably promise to support before Update is durable.
 	Pin    backend.Level
 	Update backend.Update
-	// Supplanted means that another store has replaced this one, which must lose its acceptance before Update is
-	// durable: see folder.go.
+	// Supplanted means that another store of this host has replaced this one. The operator's confirmation of this store
+	// (its acceptance) must then be revoked before Update is durable: see folder.go.
 	Supplanted bool
-	// Ticketless means that the replica has no ticket (a replica's proof that its store is the member's), and so cannot
-	// tell whether the store that seems to supplant its own really came earlier.
+	// Ticketless means that the replica has no record of its own admission to the group, and so cannot tell whether the
+	// store that seems to have replaced its own really came earlier.
 	Ticketless bool
 	// Receipt must be passed to Synced once Pin and Update are durable. Receipts must come back in order.
 	Receipt Receipt
@@ -78,10 +79,11 @@ type Receipt struct {
 
 func (n *Node) stateChanged() { n.versions.change() }
 
-// promise notes a change of incarnation, term or vote. No vote or acknowledgement is sent until that change is synced.
+// promise notes a change of the group's history id (incarnation), the term or the vote. No vote or acknowledgement is
+// sent until that change is synced.
 func (n *Node) promise() { n.versions.promise() }
 
-// PromiseSynced reports whether the incarnation, the term and the vote are durable.
+// PromiseSynced reports whether the group's history id (incarnation), the term and the vote are durable.
 func (n *Node) PromiseSynced() bool { return n.versions.isSynced(n.versions.promised) }
 
 // TakeWrite fills w with what has changed since the last call, and reports whether anything has.
