@@ -8,10 +8,11 @@ import (
 )
 
 // A host that has lost its disk knows only its join addresses or its cluster file, and those hosts may all have been
-// retired. Its groups find it and refill it, but it must fetch the fleet directory itself. So every host periodically
-// sends its own address to another host, as a place to ask for the directory.
+// retired. Its groups find it and send it their state, but it must fetch the fleet directory itself. So every host
+// periodically sends its own address to another host, as a place to ask for the directory.
 
-// introductionGap is how often a host introduces itself. In a fleet of any size, a host gets one introduction in that time, on average.
+// introductionGap is how often a host sends its address to another host, as a place to fetch the fleet directory from.
+// In a fleet of any size, a host gets one such message in that time, on average.
 const introductionGap = 3 * time.Second
 
 func (a *Agent) keepIntroducing() {

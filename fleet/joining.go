@@ -76,8 +76,8 @@ func (c *Client) clusterNameAt(ctx context.Context, admin string) (string, error
 }
 
 // settledProgram names the program on which a host without a store should start, or returns "" if the fleet has never
-// chosen one. While a rollout is open, that is the program to which a rollback would return. The host then needs no
-// probation, and is rolled like any other.
+// chosen one. While a rollout is open, that is the program to which a rollback would return. The host then runs a
+// trusted build, and is upgraded like any other.
 func (d *Directory) settledProgram(id afloat.HostID) string {
 	switch {
 	case d == nil:

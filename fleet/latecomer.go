@@ -18,7 +18,8 @@ import (
 // A latecomer that cannot be upgraded does no harm. If a commit has ruled out its release, no command gives it a
 // replica, and no leader sends it an entry that it cannot read.
 
-// latecomerGap is how often a host checks whether it is a latecomer.
+// latecomerGap is how often a host checks whether it holds no replica and has missed a rollout, in which case it
+// upgrades itself.
 const latecomerGap = time.Second
 
 // These requests bring up to date a host that has missed a rollout (a latecomer).
@@ -42,8 +43,9 @@ func (d *Directory) settledGoal(id afloat.HostID) Goal {
 	return Goal{}
 }
 
-// isLate reports whether a host is a latecomer. A host that runs a program which the fleet directory has never recorded
-// is not, since an operator may be trying that program out.
+// isLate reports whether a host holds no replica and has missed a rollout, so that it should upgrade itself. A host
+// that runs a program which the fleet directory has never recorded is not, since an operator may be trying that program
+// out.
 func (d *Directory) isLate(r *Report) bool {
 	goal := d.settledGoal(r.ID)
 	if goal == (Goal{}) || r.name() == goal.name() && settledOn(r.Storage, goal.Backend) && !d.leftBehind(r) && !d.keepsLeftMirror(r) {
@@ -61,13 +63,14 @@ func (d *Directory) isLate(r *Report) bool {
 	return (met && (strays || d.keepsLeftMirror(r)) || d.leftBehind(r)) && r.Replicas.Total <= r.Replicas.Leaderless+r.Replicas.Stopped && !d.holders()[r.ID]
 }
 
-// keepsLeftMirror reports whether a host still has a mirror backend that the commit would have deleted.
+// keepsLeftMirror reports whether a host still has a second copy of its data on the old backend, which committing the
+// rollout would have deleted.
 func (d *Directory) keepsLeftMirror(r *Report) bool {
 	return d.Rollout == nil && r.Storage.Stage != afloat.StorageDropping && d.leftBackend(cmp.Or(r.Storage.Mirror, r.Storage.Evicted))
 }
 
-// nextStep returns the next order that brings a latecomer up to date, or "" if there is none. It never asks for a
-// restart that may start the same program again, so no host restarts in a loop.
+// nextStep returns the next order that upgrades an empty host that has missed a rollout, or "" if there is none. It
+// never asks for a restart that may start the same program again, so no host restarts in a loop.
 func (d *Directory) nextStep(r *Report) (what string, o order) {
 	if !d.isLate(r) || (course{action: actionForward}).standIn(d, r) != nil {
 		return "", order{}
@@ -88,7 +91,7 @@ func (d *Directory) nextStep(r *Report) (what string, o order) {
 	return orderShed, order{}
 }
 
-// isOnItsWay reports whether a host is a latecomer that will soon have caught up with the fleet.
+// isOnItsWay reports whether a host has missed a rollout, and is about to upgrade itself.
 func (d *Directory) isOnItsWay(r *Report) bool {
 	what, _ := d.nextStep(r)
 	return what != ""
@@ -106,7 +109,8 @@ func (d *Directory) refuseNewReplica(r *Report) error {
 	return nil
 }
 
-// followFleet restarts or migrates this host whenever it is a latecomer, until the agent stops.
+// followFleet restarts or migrates this host whenever it holds no replica and has missed a rollout, until the agent
+// stops.
 func (a *Agent) followFleet() {
 	actions := map[string]action{orderRestart: a.restart, orderMigrate: a.storageOrders["migrate"], orderShed: a.storageOrders["shed"]}
 	var said string
@@ -128,7 +132,8 @@ func (a *Agent) followFleet() {
 	}
 }
 
-// ownStep is [Directory.nextStep] for this host.
+// ownStep returns the next step by which this host catches up with a rollout that it has missed, or "" if there is
+// none.
 func (a *Agent) ownStep() (string, order) {
 	e := a.edition.Load()
 	if !e.founded || len(e.held) > 0 || e.dir.settledGoal(a.self.ID) == (Goal{}) || a.restarting.Load() != nil {
@@ -141,8 +146,9 @@ func (a *Agent) ownStep() (string, order) {
 	return e.dir.nextStep(&r)
 }
 
-// fetchLatecomers sends the next order to each surveyed latecomer of version 0.0.6 (4e5f285d). If the fleet uses
-// certificates, those hosts obey only an operator's client.
+// fetchLatecomers sends the next upgrade order to each empty host of version 0.0.6 (4e5f285d) that has missed a
+// rollout, since that version cannot upgrade itself. If the fleet uses certificates, those hosts obey only an
+// operator's client.
 func (c *Client) fetchLatecomers(ctx context.Context, s *survey) {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Compares || !s.dir.isOnItsWay(s.reports[id]) })
 	if len(hosts) == 0 {
@@ -159,7 +165,8 @@ func (c *Client) fetchLatecomers(ctx context.Context, s *survey) {
 	})
 }
 
-// latecomerNotices names the latecomers. Those whose release a commit has ruled out are also listed among the problems.
+// latecomerNotices names the empty hosts that have missed a rollout. Those whose release a committed rollout has ruled
+// out are also listed among the problems.
 func (s *survey) latecomerNotices() []string {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return !s.dir.isLate(s.reports[id]) })
 	if len(hosts) == 0 {

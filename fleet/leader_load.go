@@ -11,16 +11,17 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A rebalance spreads load by having two hosts of a cell swap the leadership of a busy group and a quieter one. After a
-// swap, each host leads as many groups as before. So the code that evens out those counts has nothing to undo, and the
-// fleet directory need not record loads. See journal/design/leaders-by-load.md.
+// A rebalance spreads load by having two hosts of a copyset (cell) swap the leadership of a busy group and a quieter
+// one. After a swap, each host leads as many groups as before. So the code that evens out those counts has nothing to
+// undo, and the fleet directory need not record loads. See journal/design/leaders-by-load.md.
 
 const (
-	// leastGain is the fraction by which the load of a cell's busiest host must drop for any leader in that cell to be
-	// moved.
+	// leastGain is the fraction by which the load of a copyset's busiest host must drop for any leader in that copyset
+	// to be moved.
 	leastGain = 0.1
-	// evenEnough is the difference between two hosts' loads, as a fraction of the greater, below which no swap is made.
-	// It is far below leastGain, so that a balanced cell must change a lot before it is balanced again.
+	// evenEnough is the difference between two hosts' loads, as a fraction of the greater, below which they swap no
+	// leaderships. It is far below leastGain, so that a balanced set of hosts must change a lot before it is balanced
+	// again.
 	evenEnough = 0.02
 	// measuredSeconds is the shortest period over which a rate is measured. A gain must exceed chanceDeviations
 	// standard deviations of the request count in that period, so that noise moves no leader.
@@ -30,16 +31,16 @@ const (
 // LeaderLoads describes how a rebalance changes the load of the groups that each host leads. A load is a number of
 // writes and reads a second.
 type LeaderLoads struct {
-	// Cells are those in which leaders move for the sake of load, the busiest first.
+	// Cells are the copysets in which leaders move for the sake of load, the busiest first.
 	Cells []CellGain `json:"cells,omitempty"`
 	// Hottest is the busiest group, whose load no choice of leaders can divide. Total is the load of all groups.
 	Hottest ReplicaRates `json:"hottest,omitzero"`
 	Total   float64      `json:"total_per_s"`
-	// Unknown hosts run a build that measures no traffic. Their cells are not spread by load.
+	// Unknown hosts run a build that measures no traffic. The leaders in their copysets are not balanced by load.
 	Unknown []afloat.HostID `json:"unknown_hosts,omitempty"`
 }
 
-// CellGain gives the load of a cell's busiest host, before and after some groups change their leaders.
+// CellGain gives the load of a copyset's busiest host, before and after some groups change their leaders.
 type CellGain struct {
 	Hosts  []afloat.HostID  `json:"hosts"`
 	Groups []afloat.GroupID `json:"groups"`
@@ -148,8 +149,8 @@ type swap struct {
 	relief    float64
 }
 
-// spreadCell repeatedly makes the best swap for a cell's busiest host. It applies the swaps to the placements only if
-// the total gain is large enough.
+// spreadCell repeatedly makes the exchange of leaderships that most relieves a copyset's busiest host. It applies the
+// swaps to the placements only if the total gain is large enough.
 func spreadCell(cell []*leaderLoad) (gain CellGain) {
 	for _, h := range cell {
 		slices.SortFunc(h.groups, byLoad)
@@ -189,8 +190,8 @@ func spreadCell(cell []*leaderLoad) (gain CellGain) {
 	return gain
 }
 
-// bestSwap returns the swap that lowers the load of l the most, or the zero value if there is none. others must be
-// sorted by rising load.
+// bestSwap returns the exchange of two groups' leaderships that lowers the load of l the most, or the zero value if
+// there is none. others must be sorted by rising load.
 func (l *leaderLoad) bestSwap(others []*leaderLoad) swap {
 	best := swap{relief: l.load * 1e-9} // Less may be an error of rounding.
 	for _, to := range others {

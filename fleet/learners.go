@@ -13,10 +13,10 @@ import (
 )
 
 // A learner is either a replica that a move is adding or removing, or one that the application added, for example to
-// serve reads far away. The two look alike, so a controller records each learner in the claim before creating it, and
-// every later controller inherits that record. Any other learner that the directory does not place belongs to the
-// application. The fleet neither removes nor promotes it, unless the operator names its host. So a lost record can
-// leave a learner behind, but never deletes one. See journal/design/whose-learner.md.
+// serve reads far away. The two look alike, so a controller records each learner in the fencing lock's state before
+// creating it, and every later controller inherits that record. Any other learner that the directory does not place
+// belongs to the application. The fleet neither removes nor promotes it, unless the operator names its host. So a lost
+// record can leave a learner behind, but never deletes one. See journal/design/whose-learner.md.
 
 // joiningPrefix starts the phase string of a host on which a move has added learners. Their groups follow, separated by
 // commas, and then the host's real phase, if any. Earlier builds read that phase as a group which does not exist. The
@@ -59,7 +59,8 @@ func (set replicaSet) byHost() map[afloat.HostID][]afloat.GroupID {
 	return groups
 }
 
-// withJoining returns a copy of a claim's Working map with the learners in joining encoded into it: see joiningPrefix.
+// withJoining returns a copy of a fencing lock's map of host phases, with the learners that replica moves have added
+// encoded into it: see joiningPrefix.
 func withJoining(working map[afloat.HostID]Phase, joining replicaSet) map[afloat.HostID]Phase {
 	all := map[afloat.HostID]Phase{}
 	maps.Copy(all, working)
@@ -137,9 +138,9 @@ func (d *driver) added(id replicaID) bool {
 	return d.joining[id] && !d.known.Load().isReadOnly(id.host, id.group) || placed.Has(id.host)
 }
 
-// prepareLearners runs before [driver.grow]. It removes the fleet's learners that the new placement does not need, and
-// refuses to take over one of the application's. It then records in the claim the learners that are about to be added,
-// and the voters that will become learners while they are removed.
+// prepareLearners runs before a move adds replicas to a group. It removes the fleet's learners that the new placement
+// does not need, and refuses to take over one of the application's. It then records in the fencing lock's state the
+// learners that are about to be added, and the voters that will become learners while they are removed.
 func (d *driver) prepareLearners(ctx context.Context, p Placement, st afloat.GroupStatus) error {
 	if err := d.dropLearnersBut(ctx, &st, p.Hosts); err != nil {
 		return err
@@ -189,7 +190,7 @@ func (d *driver) dropLearnersBut(ctx context.Context, st *afloat.GroupStatus, ke
 }
 
 // forgetLearners drops the record of the learners in groups whose moves are finished. The next heartbeat writes that to
-// the claim (the fencing lock).
+// the fencing lock's state.
 func (d *driver) forgetLearners(groups []Placement) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

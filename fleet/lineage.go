@@ -17,7 +17,8 @@ import (
 // rollout is open. A replica that has received no snapshot since then is "original". A host that starts during a
 // rollout has no such evidence, and so has no original replica.
 
-// While these reads of the fleet directory follow one another, the pause between them doubles from leastLineagePause to
+// The host makes a linearizable read of the fleet directory after a replica receives a snapshot, to confirm that no
+// rollout is open. While such reads follow one another, the pause between them doubles from leastLineagePause to
 // mostLineagePause.
 const leastLineagePause, mostLineagePause = 5 * time.Millisecond, 5 * time.Second
 
@@ -54,8 +55,8 @@ func (l *lineage) follow(dir *Directory) {
 	}
 }
 
-// of reports whether a replica is known to be original. If it is not, teacher is the peer from which it last received a
-// snapshot, or 0.
+// of reports whether a replica is known to have received no snapshot from a peer since the open rollout began
+// (original). If that is not known, teacher is the peer from which it last received a snapshot, or 0.
 func (l *lineage) of(g *afloat.GroupStatus) (original bool, teacher afloat.HostID) {
 	if settled := l.settled.Load(); settled != nil && (*settled)[g.Group] == g.Received {
 		return true, 0
@@ -73,7 +74,8 @@ func (l *lineage) teachers(groups []afloat.GroupStatus) map[afloat.GroupID]afloa
 	return teachers
 }
 
-// keepLineage calls settleLineage whenever the record is outdated and no rollout is open, until the agent stops.
+// keepLineage renews the evidence that this host's replicas have received no snapshot during a rollout. It does so
+// whenever one may have received a snapshot and no rollout is open, until the agent stops.
 func (a *Agent) keepLineage() {
 	l := &a.lineage
 	for pause := leastLineagePause; sleep(a.ctx, pause) == nil; pause = min(2*pause, mostLineagePause) {
@@ -121,7 +123,7 @@ func (s *survey) isTouched(id afloat.HostID, group afloat.GroupID) bool {
 }
 
 // oldBuildFirst orders a group's hosts for a backup, with those whose state is free of the new build first. A new build
-// may be wrong even after it has passed its probation.
+// may be wrong even after it has passed its comparison with the old one.
 func (s *survey) oldBuildFirst(p Placement) []afloat.HostID {
 	old := slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return s.isTouched(id, p.Group) })
 	return append(old, except(p.Hosts, old...)...)

@@ -9,12 +9,14 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// markGap is how long a host of the directory collects the marks of bootstrapped groups before it proposes them as one
-// command. Nearly every host of a new fleet sends marks, and each command costs the directory's replicas a pass over
-// all groups. So the wait grows by markGap for every thousand groups, up to longestMarkGap.
+// markGap is how long a host of the directory collects other hosts' reports that groups are bootstrapped before it
+// proposes them as one command. Nearly every host of a new fleet sends such reports, and each command costs the
+// directory's replicas a pass over all groups. So the wait grows by markGap for every thousand groups, up to
+// longestMarkGap.
 const markGap, longestMarkGap = 50 * time.Millisecond, time.Second
 
-// markBatches batches the marks of bootstrapped groups. It is safe for concurrent use.
+// markBatches combines the hosts' reports of newly bootstrapped groups into few commands for the fleet directory. It is
+// safe for concurrent use.
 type markBatches struct {
 	mu   sync.Mutex
 	open *markBatch // nil unless marks are being gathered
@@ -27,8 +29,8 @@ type markBatch struct {
 	err    error
 }
 
-// proposeMarks marks groups as bootstrapped in the fleet directory, in one command with the marks that other hosts send
-// meanwhile.
+// proposeMarks marks groups as bootstrapped in the fleet directory, in one command with the groups that other hosts
+// report meanwhile.
 func (a *Agent) proposeMarks(ctx context.Context, groups []afloat.GroupID) (head, error) {
 	// One unknown group makes the fleet directory refuse a whole command, so keep such a request out of the other
 	// hosts' batch.

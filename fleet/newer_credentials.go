@@ -6,13 +6,14 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Version 0.0.6 (4e5f285d) can start in a fleet that uses a viewer's certificate or a second password, but refuses the
-// callers that present one. Status reports that as a limit on the rollback path. It never blocks a rollback, which may
-// be urgent.
+// Version 0.0.6 (4e5f285d) can start in a fleet that uses a read-only (viewer) certificate or a second password, but
+// refuses the callers that present one. Status reports that as a consequence of rolling back. It never blocks a
+// rollback, which may be urgent.
 
 // NewerCredentials lists the credentials in use on a host that would stop working after a rollback to version 0.0.6.
 type NewerCredentials struct {
-	// Viewer means that a viewer has called since the host started. SecondPassword is [Options.SecondPassword].
+	// Viewer means that a caller with a read-only certificate has called since the host started. SecondPassword means
+	// that clients may currently use a second password.
 	Viewer         bool `json:"viewer,omitempty"`
 	SecondPassword bool `json:"second_password,omitempty"`
 }

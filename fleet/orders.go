@@ -21,15 +21,15 @@ type order struct {
 	// Boot, unless 0, limits the order to one start of the host ([Report.Boot]). A migration order is the exception:
 	// any start accepts it, but only the named start counts it as requested since the host started.
 	Boot uint64 `json:"boot,string,omitzero"`
-	// Looked, unless 0, is the host's [Report.Clock] in the survey (the hosts' collected reports) that allowed a
-	// restart. The host uses it to refuse a stale order.
+	// Looked, unless 0, is the host's own clock reading ([Report.Clock]) from the report on which the controller judged
+	// a restart to be safe. The host uses it to refuse an order that has been delayed.
 	Looked time.Duration `json:"looked_ns,omitzero"`
 
 	ClusterID afloat.ClusterID `json:"cluster_id,omitzero"`
 
-	// Old accepts a store even though it is known to be an old copy.
+	// Old makes an order to accept the host's store succeed even though the store is known to be an old copy.
 	Old bool `json:"old,omitzero"`
-	// Lasting keeps the host drained across restarts.
+	// Lasting makes a drain order outlast restarts, so that the host leads no group until an operator says so.
 	Lasting bool `json:"lasting,omitzero"`
 
 	Release string         `json:"release,omitzero"`
@@ -39,7 +39,7 @@ type order struct {
 	To      afloat.HostID  `json:"to,omitzero"`
 	// Last ends a range of groups that begins with Group.
 	Last afloat.GroupID `json:"last,omitzero"`
-	// Groups, unless empty, limits a vouch order to these groups.
+	// Groups, unless empty, limits to these groups an order that declares the host's disk current (vouch).
 	Groups []afloat.GroupID `json:"groups,omitzero"`
 	// Incarnation is the new incarnation that a forced recovery is to create.
 	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
@@ -51,8 +51,8 @@ type order struct {
 	// [afloat.Host.CountAsDead].
 	Dead []afloat.HostID `json:"dead,omitzero"`
 
-	// These fields are for quarantining a replica, refilling it, ending a probation, and recording the results of
-	// comparisons.
+	// These fields are for quarantining a replica, rebuilding it from a peer, ending a new build's probation, and
+	// recording the results of comparisons.
 	Reason   string          `json:"reason,omitzero"`
 	From     []afloat.HostID `json:"from,omitzero"`
 	Waived   bool            `json:"waived,omitzero"`
@@ -169,8 +169,8 @@ func (a *Agent) fenced(act action) action {
 	}
 }
 
-// head reads the fleet directory's head linearizably, and brings this host's copy of the directory up to that version.
-// The returned claim omits the controller's progress.
+// head reads the fleet directory's version and fencing lock linearizably, and brings this host's copy of the directory
+// up to that version. The returned lock omits the controller's progress.
 func (a *Agent) head(ctx context.Context) (head, error) {
 	h, err := a.client.askDirectory(ctx, "/v1/directory/head?brief", nil)
 	if err == nil {
@@ -201,9 +201,10 @@ func (a *Agent) alone(act action) action {
 // newest returns the newest directory that this host has received, or an empty one if it has none.
 func (a *Agent) newest() *Directory { return cmp.Or(a.offered.Load(), &Directory{}) }
 
-// stillOpen refuses an order to return to a release or backend that a commit has ruled out. A controller's order has
-// just read the fleet directory, in fenced. For an operator's order, stillOpen tries briefly to read it, and continues
-// if that fails. This is safe because the store's floor, not this check, keeps an old release from opening the store.
+// stillOpen refuses an order to return to a release or backend that a committed rollout has ruled out. A controller's
+// order has just read the fleet directory, in fenced. For an operator's order, stillOpen tries briefly to read it, and
+// continues if that fails. This is safe because the minimum feature level that the store records, not this check, keeps
+// an old release from opening the store.
 func (a *Agent) stillOpen(ctx context.Context, o order) error {
 	if o.Epoch == 0 {
 		ctx, cancel := context.WithTimeout(ctx, a.client.timeout)

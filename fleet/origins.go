@@ -20,18 +20,20 @@ import (
 
 // Origin describes the log from which a forced recovery rebuilt a group.
 type Origin struct {
-	// From is the log's history, and Last is where it ended. From is 0 if the host has no note, as after an import or on an earlier build.
-	// Last is then only a bound, and the members are unknown.
+	// From is the id of the group history (incarnation) that the log belongs to, and Last is where it ended. From is 0
+	// if the host saved no such record, as after an import or on an earlier build. Last is then only a bound, and the
+	// members are unknown.
 	From     afloat.Incarnation `json:"from,string"`
 	Last     backend.Position   `json:"last"`
 	Voters   []afloat.HostID    `json:"voters,omitempty"`
 	Learners []afloat.HostID    `json:"learners,omitempty"`
-	// Runs has each incarnation that a recovery told the host to make from this log, with the replica's last index at
-	// that moment.
+	// Runs has the id of each new history (incarnation) that a forced recovery told the host to begin from this log,
+	// with the replica's last index at that moment.
 	Runs map[afloat.Incarnation]uint64 `json:"runs,omitempty"`
 }
 
-// isOffRecord reports whether a replica is the survivor of a forced recovery that the fleet directory never recorded.
+// isOffRecord reports whether a replica was made its group's only voter by a forced recovery that the fleet directory
+// never recorded.
 func (d *Directory) isOffRecord(st *afloat.GroupStatus) bool {
 	return len(st.Members) == 1 && st.Incarnation.Epoch() != 0 && !slices.Contains(d.Recoveries[st.Group], st.Incarnation)
 }
@@ -55,8 +57,9 @@ func (d *Directory) originOf(st *afloat.GroupStatus, noted *Origin) Origin {
 	return origin
 }
 
-// presumedOrigin infers a survivor's origin from its seat (the log's record of which store is the member's), which has
-// the position of its first snapshot. That position is one index and one term past the end of its old log.
+// presumedOrigin infers where a replica's log ended before a forced recovery rebuilt the group from it. The replica's
+// membership record (its seat) has the position of the first snapshot after the recovery, which is one index and one
+// term past the end of the old log.
 func presumedOrigin(st *afloat.GroupStatus) Origin {
 	seat := st.Members[0].Seat
 	return Origin{Last: backend.Position{Index: max(seat.Index, 1) - 1, Term: max(seat.Term, 1) - 1}}
@@ -64,7 +67,7 @@ func presumedOrigin(st *afloat.GroupStatus) Origin {
 
 func originNote(group afloat.GroupID) string { return fmt.Sprintf("origin-%d", group) }
 
-// notedOrigin returns what noteOrigin has last saved for a group, or nil.
+// notedOrigin returns this host's saved record of where its replica's log ended before a forced recovery, or nil.
 func (a *Agent) notedOrigin(group afloat.GroupID) *Origin {
 	origin := new(Origin)
 	if data, err := a.host.Storage().Note(originNote(group)); err != nil || json.Unmarshal(data, origin) != nil {
@@ -73,8 +76,8 @@ func (a *Agent) notedOrigin(group afloat.GroupID) *Origin {
 	return origin
 }
 
-// noteOrigin saves the origin of this host's replica, before the replica is rebuilt as the incarnation next. It keeps
-// the entries of earlier attempts on the same log, since this attempt may be refused.
+// noteOrigin saves where this host's replica's log ends, before a forced recovery begins the new history next from it.
+// It keeps the entries of earlier attempts on the same log, since this attempt may be refused.
 func (a *Agent) noteOrigin(ctx context.Context, group afloat.GroupID, next afloat.Incarnation) error {
 	st, err := a.host.Group(group).Status(ctx)
 	if err != nil {
@@ -94,7 +97,7 @@ func (a *Agent) noteOrigin(ctx context.Context, group afloat.GroupID, next afloa
 }
 
 // publish receives each version of the fleet directory from this host's own replica. It does not block. After a forced
-// recovery on this host, it leaves the version for offerChecked.
+// recovery on this host, it holds the version back until offerChecked has seen that the recovery is finished.
 func (a *Agent) publish(dir *Directory) {
 	if !a.rebuiltDirectory.Load() {
 		a.offer(dir)
@@ -104,9 +107,9 @@ func (a *Agent) publish(dir *Directory) {
 	nudge(a.news)
 }
 
-// offerChecked offers the version that publish has left, unless it comes from an unfinished forced recovery. Such a
-// recovery applies uncommitted entries under the old incarnation. If the old history continues after all, it gives the
-// same version number to a different directory.
+// offerChecked passes on for adoption the version of the fleet directory that publish has held back, unless it comes
+// from an unfinished forced recovery. Such a recovery applies uncommitted entries under the old incarnation. If the old
+// history continues after all, it gives the same version number to a different directory.
 func (a *Agent) offerChecked() {
 	if dir := a.unchecked.Swap(nil); dir != nil {
 		st, err := a.host.Group(DirectoryGroup).Status(a.ctx)
@@ -124,7 +127,7 @@ type candidate struct {
 	offRecord bool
 }
 
-// history returns the incarnation of the log by which the candidate is ranked.
+// history returns the id of the group history (incarnation) by whose log the replica is ranked for a forced recovery.
 func (c *candidate) history() afloat.Incarnation { return cmp.Or(c.origin.From, c.status.Incarnation) }
 
 // doubt is 1 for a replica whose state has not yet been verified against the others (it is on probation), and otherwise
@@ -138,9 +141,9 @@ func (c *candidate) doubt() int {
 
 func (c *candidate) usable() bool { return isUsable(c.status) }
 
-// mayLack reports whether c is a survivor of unknown origin, and other is a replica of an earlier incarnation whose log
-// may go beyond c's. c may also have served writes before the record of its recovery was lost, so neither can be
-// preferred.
+// mayLack reports whether an earlier forced recovery rebuilt c from a log whose end is unknown, and other is a replica
+// from before that recovery whose log may go beyond c's. c may also have served writes before the record of its
+// recovery was lost, so neither can be preferred.
 func (c *candidate) mayLack(d *Directory, other *candidate) bool {
 	return c.origin.From == 0 && d.Recoveries.Replaces(c.status.Group, c.history(), other.history()) && other.goesBeyond(c) &&
 		!slices.Contains(d.Recoveries[reservations], other.outrankedBy(c.status.Incarnation))
@@ -152,9 +155,10 @@ func (c *candidate) goesBeyond(other *candidate) bool {
 	return c.origin.Last.Index > other.origin.Last.Index || c.origin.Last.Term > other.origin.Last.Term
 }
 
-// outrankedBy returns the marker that a recovery records beside its reserved incarnation, run, if it found c's log to
-// be longer than its survivor's, but older. Later plans then do not need the survivor's saved origin. The marker is a
-// checksum with epoch 0, so it replaces no incarnation.
+// outrankedBy returns a marker that a forced recovery records beside run, the id that it reserved for the new history.
+// The marker says that the recovery saw c's log, and found it longer than the chosen replica's, but older. Later plans
+// then need not know where the chosen replica's log ended. The marker is a checksum with epoch 0, so it replaces no
+// history.
 func (c *candidate) outrankedBy(run afloat.Incarnation) afloat.Incarnation {
 	return afloat.Incarnation(crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d %d", run, c.history(), c.origin.Last.Term, c.origin.Last.Index)))
 }
@@ -173,8 +177,8 @@ func (d *Directory) compareLogs(a, b *candidate) int {
 }
 
 // rank returns the non-empty replicas of a group as candidates for a forced recovery, the best first. Among equal logs
-// it prefers the survivor of the latest recovery, then a replica that is not on probation (with a state that is not yet
-// verified), and then a host that the fleet directory places.
+// it prefers the survivor of the latest recovery, then a replica that is not on an unverified new build, and then a
+// host that the fleet directory places.
 func (s *survey) rank(p Placement, views map[afloat.HostID]afloat.GroupStatus) ([]*candidate, error) {
 	var ranked []*candidate
 	for _, id := range slices.Concat(slices.Sorted(slices.Values(p.Hosts)), except(sortedKeys(views), p.Hosts...)) {

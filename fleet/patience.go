@@ -31,8 +31,7 @@ func (d *driver) briefOrder(ctx context.Context, id afloat.HostID, what string) 
 	return d.order(ctx, id, what, order{holder: d.holder})
 }
 
-// lapses maps each group that is failing a check to the time since which it has failed in every survey (the hosts'
-// collected reports).
+// lapses maps each group that is failing a check to the time since which it has failed in every poll of the hosts.
 type lapses map[afloat.GroupID]time.Time
 
 // overdue runs check on each group, and updates l. It returns the check's error for the groups that have been failing
@@ -60,8 +59,8 @@ func (l lapses) among(groups []Placement) []Placement {
 	return slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool { return l[p.Group].IsZero() })
 }
 
-// untilSpare waits until the host is safe to stop: a single survey, which is still fresh, must pass check and show that
-// every group can do without the host.
+// untilSpare waits until the host is safe to stop: one recent poll of the hosts must pass check and show that every
+// group can do without the host.
 func (j *hostJob) untilSpare(ctx context.Context, check func(*survey) error) error {
 	l := lapses{}
 	return retry(ctx, restlessFactor*j.patience, func() error {

@@ -22,8 +22,8 @@ const (
 	patrolIdleFactor = 500
 )
 
-// patrol first checks any inherited state, and then keeps comparing the groups that this host leads, until the agent
-// stops.
+// patrol first compares any replicas that an unverified build left on this host, and then keeps comparing the replicas
+// of the groups that this host leads, until the agent stops.
 func (a *Agent) patrol() {
 	a.checkInheritedState()
 	interval := cmp.Or(a.options.CompareInterval, defaultCompareInterval)
@@ -64,8 +64,8 @@ const (
 	forInheritedState
 )
 
-// promisesEqualBytes reports whether a kind declares that equal states give equal checksums. Without that, a replica's
-// checksum may differ merely because it has restarted.
+// promisesEqualBytes reports whether a type of state machine declares that equal states give equal checksums. Without
+// that, a replica's checksum may differ merely because it has restarted.
 func (a *Agent) promisesEqualBytes(kind string) bool {
 	return slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == kind && (k.EqualSnapshots || k.Checksum != nil) })
 }
@@ -89,8 +89,8 @@ func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasi
 	if a.setAsideOrders.Load() != orders {
 		return nil, fmt.Errorf("host %d was told to set a replica aside meanwhile, so the state that it has compared may be gone", a.self.ID)
 	}
-	// A difference in an inherited state is never put down to chance. Refilling it costs little, and the inherited
-	// state may itself be why another group's replicas differ.
+	// A difference in a state that an unverified build left behind is never put down to chance. Rebuilding that replica
+	// from a peer costs little, and such a state may itself be why another group's replicas differ.
 	if why != forInheritedState {
 		if a.findings.discountChance(c); c.state.agreement > incomparable && !a.promisesEqualBytes(c.kind) {
 			c.state = verdict{agreement: incomparable}

@@ -10,9 +10,9 @@ import (
 // Placement says which hosts hold a group.
 type Placement struct {
 	Group afloat.GroupID `json:"group"`
-	// Hosts are its voters. The first is the preferred leader.
+	// Hosts are the group's voters. The first is the preferred leader.
 	Hosts []afloat.HostID `json:"hosts"`
-	// Replicas is how many voters it should have. With fewer up it is under-replicated, and a repair adds more.
+	// Replicas is how many voters the group should have. With fewer up it is under-replicated, and a repair adds more.
 	Replicas int `json:"replicas,omitempty"`
 	// Founded means that the group has existed, so it must never be created again.
 	Founded bool `json:"founded,omitempty"`
@@ -155,8 +155,8 @@ func (l *layout) next(p Placement, prefer preference) int {
 }
 
 // fill moves replicas to a host from the most loaded hosts until it has its share, and reports whether it moved any. No
-// move leaves a group in fewer zones. Unless cells is nil, all replicas come from one cell. It prefers the groups that
-// give the host the fewest new peers.
+// move leaves a group in fewer zones. Unless cells is nil, all replicas come from one copyset. It prefers the groups
+// that give the host the fewest new peers.
 func (l *layout) fill(placements []Placement, host afloat.HostID, cells map[afloat.HostID]afloat.HostID) (moved bool) {
 	to, peers := l.index[host], map[afloat.HostID]bool{}
 	for _, p := range placements {

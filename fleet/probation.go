@@ -11,14 +11,16 @@ import (
 
 // A host that starts on a new build during a forward rollout is on probation ([afloat.Config.Probation]) until the
 // controller has compared its replicas with those of other hosts. The host derives this from the directory before it
-// starts any replica, so a probation survives a crash or a lost disk. A note in the store records that the probation
-// has ended. If the note is lost, replicas whose state machine files remain are refilled. The directory's group is
-// exempt, since the controller depends on it.
+// starts any replica, so a probation survives a crash or a lost disk. A record in the store records that the probation
+// has ended. If the note is lost, replicas whose state machine files remain are rebuilt from their peers. The
+// directory's group is exempt, since the controller depends on it.
 
-// probationNote is the name under which the store keeps a probationRecord.
+// probationNote is the key under which the store records whether this build's replicas have been compared with their
+// peers, and may therefore lead and answer.
 const probationNote = "probation"
 
-// probationRecord says how far one build's probation on this host has come.
+// probationRecord says whether a new build on this host has passed its probation, in which it votes, but neither leads
+// nor answers until its states have been compared with the old build's.
 type probationRecord struct {
 	Build  string `json:"build"`
 	Passed bool   `json:"passed,omitempty"`
@@ -29,16 +31,18 @@ type probationRecord struct {
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
-// hostProbation is the agent's in-memory state of its host's probation.
+// hostProbation is the agent's in-memory state of its host's probation: the time in which a new build neither leads nor
+// answers, since its states are not yet verified.
 type hostProbation struct {
 	on atomic.Bool
-	// inherits means that the previous build on this host never passed its probation: see inherited_state.go.
+	// inherits means that the previous build on this host left states that were never compared with their peers: see
+	// inherited_state.go.
 	inherits bool
 	// touched means that another build has run on this host during the open rollout. wentBack means that this process
 	// has seen that rollout rolled back.
 	touched  atomic.Bool
 	wentBack bool
-	// kinds names the application's kinds, without the fleet directory's.
+	// kinds names the application's state machine types, without the fleet directory's.
 	kinds []string
 	// startedBlind means that the host started without a directory, as after a restore of the whole fleet. The host
 	// routes no clients until it has a directory, so it is safe to begin the probation only then.
@@ -57,8 +61,9 @@ func (e *Ends) isNewBuild(id afloat.HostID, identity string) bool {
 	return e != nil && e.start(id).build() != "" && e.start(id).build() != identity
 }
 
-// beginProbation decides, before the host starts, whether it is on probation (with a state that is not yet verified).
-// dir may be nil. During a rollback an existing probation continues, but no new one begins.
+// beginProbation decides, before the host starts, whether it is on probation, and so must neither lead nor answer until
+// its new build's states are verified. dir may be nil. During a rollback an existing probation continues, but no new
+// one begins.
 func (a *Agent) beginProbation(dir *Directory) {
 	c, p := &a.config, &a.probation
 	a.identity, c.DistrustFiles = c.Release.Identity(), true
@@ -126,8 +131,8 @@ func (a *Agent) saveProbation(record probationRecord) error {
 	return err
 }
 
-// checkPassed returns [afloat.ErrPartialBackup] if the states in a stopped store were computed by a build on probation,
-// so that an export of the store counts as partial.
+// checkPassed returns [afloat.ErrPartialBackup] if the states in a stopped store were computed by a new build that has
+// not been verified against the old one, so that an export of the store counts as partial.
 func checkPassed(c afloat.Config) error {
 	var record probationRecord
 	if data, _ := afloat.ReadNote(c, probationNote); json.Unmarshal(data, &record) == nil && record.Build != "" && !record.Passed {
@@ -159,8 +164,8 @@ func (c *Client) EndProbation(ctx context.Context, host afloat.HostID) error {
 	return c.order(ctx, host, "probation/end", order{Boot: r.Boot})
 }
 
-// endProbation carries out a controller's order to end this host's probation. The order names the start of the host
-// whose replicas were compared, and is refused after a restart.
+// endProbation carries out a controller's order to let this host's new build lead and answer (end its probation). The
+// order names the start of the host whose replicas were compared, and is refused after a restart.
 func (a *Agent) endProbation(ctx context.Context, o order) error {
 	if err := a.checkBoot(ctx, o); err != nil {
 		return err

@@ -101,8 +101,8 @@ func (d *Directory) programs() (known []Goal) {
 	return known
 }
 
-// abilitiesOf returns the levels and backends that the goal's program supports. They are empty if no rollout has
-// recorded that program.
+// abilitiesOf returns the feature levels and backends that the goal's program supports. They are empty if no rollout
+// has recorded that program.
 func (d *Directory) abilitiesOf(g Goal) Abilities {
 	if g.build() == "" {
 		return d.Releases[g.Release]
@@ -115,8 +115,8 @@ func (d *Directory) abilitiesOf(g Goal) Abilities {
 	return Abilities{}
 }
 
-// recall returns the program name that the directory has recorded for a host's identity, or "". If there are several,
-// it prefers the fleet's most recent goal.
+// recall returns the program name that the directory has recorded for a host's release and build, or "". If there are
+// several, it prefers the fleet's most recent goal.
 func (d *Directory) recall(r *Report, programs []Goal) string {
 	var names, preferred []string
 	for _, g := range programs {
@@ -228,12 +228,14 @@ func (j *hostJob) obeyed(before, after *Report) bool {
 	return start != "" && !slices.ContainsFunc(dir.programs(), func(g Goal) bool { return g.build() == after.identity() })
 }
 
-// forerunner returns the key in [Directory.Releases] which records that hosts may have run an identity when a goal was
-// set. It is encoded as a key because earlier builds would drop a new field.
+// forerunner returns the key in [Directory.Releases] which records that hosts may have run a given release and build
+// (identity) at the time when a rollout's goal was set. It is encoded as a key because earlier builds would drop a new
+// field.
 func forerunner(goal Goal, identity string) string { return goal.name() + " after " + identity }
 
-// markForerunners adds a forerunner key to releases for each host that reports no program name. If some host is silent,
-// it adds one for every recorded program, since that host may run any of them.
+// markForerunners records in releases which build each host ran when the rollout's goal was set, for the hosts that
+// report no program name. If some host is silent, it does so for every recorded program, since that host may run any of
+// them.
 func (s *survey) markForerunners(releases map[string]Abilities, goal Goal) {
 	for _, r := range s.reports {
 		if r.Program == "" {
@@ -263,8 +265,8 @@ func (r *roller) recordProgram(ctx context.Context, of *Report) error {
 	return nil
 }
 
-// abilities returns the levels and backends that a host's program supports, under two keys: its name, and its name with
-// its identity.
+// abilities returns the feature levels and backends that a host's program supports, under two keys: its name, and its
+// name with its identity.
 func (r *Report) abilities() map[string]Abilities {
 	can := Abilities{Supports: r.Supports, Backends: r.Backends}
 	return map[string]Abilities{r.name(): can, r.exactPlace().Release: can}

@@ -9,8 +9,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// maxReplicas limits a group's voters so that it has room for as many learners, which it needs in order to move to
-// another cell.
+// maxReplicas limits a group's voters so that it has room for as many learners, which it needs in order to move to an
+// entirely different set of hosts.
 const maxReplicas = 15
 
 // Rebalance says what a rebalance changes besides where groups are. A field that is zero stays as the fleet directory
@@ -49,10 +49,10 @@ func (c *Client) planRebalance(ctx context.Context, r Rebalance) (Relocation, er
 	return plan, nil
 }
 
-// Rebalance gives the fleet the layout that a new fleet on the same hosts would have: cells, within which replicas
-// and leaders are spread evenly. It also moves leaders within a cell according to their current load, if that clearly
-// relieves the busiest host. It keeps existing cells and replicas where it can, and leaves the application's learners
-// alone. Groups serve throughout. If it is interrupted, run it again.
+// Rebalance gives the fleet the layout that a new fleet on the same hosts would have: copysets (cells), within which
+// replicas and leaders are spread evenly. It also moves leaders within a cell according to their current load, if that
+// clearly relieves the busiest host. It keeps existing cells and replicas where it can, and leaves the application's
+// learners alone. Groups serve throughout. If it is interrupted, run it again.
 func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 	outset := c.outset(ctx, &Plan{outset: cmp.Or(r.Planned, &Relocation{}).outset})
 	if plan, err := c.planRebalance(ctx, r); err != nil || plan.Blocked() != nil { // check first, so that a refusal leaves the claim untouched
@@ -179,8 +179,8 @@ func mostWanted(groups []Placement) int {
 	return most
 }
 
-// rebalance changes the placements in d, which must not be published yet. If a cell has many hosts and few groups, the
-// placements do not reveal which hosts belong to it, so a second pass may choose other hosts. It therefore repeats
+// rebalance changes the placements in d, which must not be published yet. If a copyset has many hosts and few groups,
+// the placements do not reveal which hosts belong to it, so a second pass may choose other hosts. It therefore repeats
 // passes until one gives a placement that it has seen before, which is usually the second. A later rebalance then
 // arrives at the same placement, and has nothing to do.
 func (d *Directory) rebalance(hosts []Host) {

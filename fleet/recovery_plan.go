@@ -87,8 +87,8 @@ func (r *Recovery) keep(c *candidate) {
 }
 
 // keepCopy chooses the host on which the fleet directory's group is recreated from the newest cached copy. It prefers a
-// host with an accepted store, and then one of the directory's own hosts. A host on an empty folder cannot be used,
-// since it joins its cluster only once the directory has a quorum.
+// host with a store that an operator has confirmed, and then one of the directory's own hosts. A host on an empty
+// folder cannot be used, since it joins its cluster only once the directory has a quorum.
 func (r *Recovery) keepCopy() {
 	s := r.survey
 	hosts := slices.DeleteFunc(slices.Concat(s.dir.Own.Hosts, s.dir.hostIDs()), func(id afloat.HostID) bool {
@@ -101,7 +101,7 @@ func (r *Recovery) keepCopy() {
 
 // sortHosts divides the hosts that hold a replica, or may hold one, into Others, Lost and LeftOut, and fills in Accept.
 // best is the survivor, or nil. After an interrupted move, the survivor's log has other members than the fleet
-// directory places, and the claim (the fencing lock) may record a learner that the log lacks.
+// directory places, and the fencing lock's state may record a learner that the log lacks.
 func (r *Recovery) sortHosts(p Placement, best *candidate) {
 	s, origin := r.survey, Origin{}
 	if best != nil {
@@ -144,15 +144,15 @@ func (r *Recovery) sortHosts(p Placement, best *candidate) {
 	}
 }
 
-// awaitsRefill reports whether a host holds a voter's stale backup from before the incarnation history, because that
-// recovery was interrupted before it refilled the host. A learner counts only in the fleet directory's group, where it
-// was about to become a voter. In another group it may be the application's.
+// awaitsRefill reports whether a host holds a voter's restored backup from before the forced recovery that began
+// history, because that recovery was interrupted before it sent the host the new state. A learner counts only in the
+// fleet directory's group, where it was about to become a voter. In another group it may be the application's.
 func awaitsRefill(id afloat.HostID, st *afloat.GroupStatus, history afloat.Incarnation) bool {
 	return st.Standing == standingStale && (st.Group == DirectoryGroup || history.Replaces(st.Incarnation) && slices.Contains(briefly(st).Voters, id))
 }
 
-// checkUnheard refuses if an already rebuilt survivor has recently heard from hosts of another history that do not
-// answer the survey (the hosts' collected reports). It replaces the survivor's own check for a leader, since a rebuilt
+// checkUnheard refuses if the replica that an interrupted forced recovery has already rebuilt has recently heard from
+// hosts of another history that have sent no report. It replaces the survivor's own check for a leader, since a rebuilt
 // survivor has no peers to ask.
 func (r *Recovery) checkUnheard(best *candidate) error {
 	if best == nil || !best.offRecord {
@@ -165,7 +165,7 @@ func (r *Recovery) checkUnheard(best *candidate) error {
 	return nil
 }
 
-// checkNewest refuses unless there is a survivor, and no replica that answers may have a newer log.
+// checkNewest refuses unless there is a replica to recover from, and no replica that answers may have a newer log.
 func (r *Recovery) checkNewest(ranked []*candidate, best *candidate) error {
 	dir, name := r.survey.dir, groupName(r.Group)
 	for _, rebuilt := range ranked {
@@ -227,7 +227,7 @@ func (s *survey) holders(p Placement) []afloat.HostID {
 	})
 }
 
-// isCutOff reports whether a host's replica is the survivor of an unfinished forced recovery that no later recovery has
+// isCutOff reports whether a host's replica was kept by an unfinished forced recovery that no later recovery has
 // replaced.
 func (d *Directory) isCutOff(id afloat.HostID, st *afloat.GroupStatus) bool {
 	p, _ := d.placement(st.Group)

@@ -31,8 +31,8 @@ const (
 	diverged               // Some replicas differ from the reference.
 )
 
-// verdict is the outcome of comparing one value from each replica. In a dispute, reference has the replicas that may
-// hold the old build's state.
+// verdict is the outcome of comparing one value from each replica. If it is unknown which replicas are right, reference
+// has the replicas that may hold the old build's state.
 type verdict struct {
 	agreement
 	reference, dissenters []afloat.HostID
@@ -52,7 +52,7 @@ type panel struct {
 	// teachers maps each uncertain replica to the peer from which it last received a snapshot, or to 0 if that is
 	// unknown.
 	teachers map[afloat.HostID]afloat.HostID
-	// unpassed has the hosts on which the new build has not passed its probation. The old build computed their state
+	// unpassed has the hosts on which the new build has not yet passed a comparison. The old build computed their state
 	// until the new one started.
 	unpassed []afloat.HostID
 }
@@ -118,7 +118,8 @@ func (p panel) isTouched(id afloat.HostID) bool {
 }
 
 // judge returns the verdict on the replicas' values. Replicas whose state may come from the new build can never outvote
-// one whose state may come from the old build, however many they are. That case becomes a dispute.
+// one whose state may come from the old build, however many they are. That case is reported as a dispute, in which it
+// is unknown which side is right.
 func (p panel) judge(values map[afloat.HostID]string) verdict {
 	v := p.count(values)
 	if v.agreement != diverged || p.ends == nil || slices.ContainsFunc(v.reference, p.isOriginal) {
@@ -126,8 +127,8 @@ func (p panel) judge(values map[afloat.HostID]string) verdict {
 	}
 	witnesses := slices.DeleteFunc(slices.Clone(v.dissenters), p.hasRunNew)
 	if len(witnesses) == 0 && slices.ContainsFunc(v.reference, p.isTouched) {
-		// The new build produces the reference's value. So a dissenter that has only just started on that build may
-		// differ because of the state that the old build left it.
+		// The new build produces the majority's value. So a differing replica that has only just started on that build
+		// may differ because of the state that the old build left it.
 		witnesses = except(v.dissenters, except(v.dissenters, p.unpassed...)...)
 	}
 	if len(witnesses) == 0 {
@@ -198,7 +199,8 @@ func sharedTrails(sums []markedChecksum) trails {
 	return shared
 }
 
-// upTo returns the checksum of a replica's results from the first shared mark to the mark at index.
+// upTo returns the checksum of a replica's results from the first log index at which all replicas recorded one, up to
+// index.
 func (t trails) upTo(id afloat.HostID, index uint64) uint32 {
 	i, _ := slices.BinarySearchFunc(t[id], index, func(m status.ResultMark, index uint64) int { return cmp.Compare(m.Index, index) })
 	return t[id][min(i, len(t[id])-1)].Sum - t[id][0].Sum
@@ -206,7 +208,7 @@ func (t trails) upTo(id afloat.HostID, index uint64) uint32 {
 
 // judgeResults compares the results of the commands that all replicas in t have run. Results cannot be computed again,
 // so a chance difference cannot be told from a lasting one. A difference therefore counts only between builds, and only
-// if the replicas of the reference's build agree with each other.
+// if the replicas of the build that is taken as right agree with each other.
 func (p panel) judgeResults(t trails) verdict {
 	values := map[afloat.HostID]string{}
 	for id, marks := range t {
@@ -227,8 +229,8 @@ func (p panel) judgeResults(t trails) verdict {
 	return v
 }
 
-// firstDifference describes, as exactly as the trails allow, the log entry at which a verdict's two sides began to
-// differ. They are known to differ at index.
+// firstDifference describes, as exactly as the replicas' running checksums of results allow, the log entry at which a
+// verdict's two sides began to differ. They are known to differ at index.
 func (t trails) firstDifference(v verdict, index uint64) string {
 	hasTrail := func(id afloat.HostID) bool { return len(t[id]) > 0 }
 	right, wrong := slices.IndexFunc(v.reference, hasTrail), slices.IndexFunc(v.dissenters, hasTrail)

@@ -57,8 +57,8 @@ func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from af
 	return err
 }
 
-// sourcesOfRefill returns the hosts from which a host's replica may be refilled: from, if it is given and healthy, or
-// else the hosts with the reference state.
+// sourcesOfRefill returns the hosts from which a host's replica may get a new state: from, if it is given and healthy,
+// or else the hosts with the state that a comparison finds to be right.
 func (c *Client) sourcesOfRefill(ctx context.Context, s *survey, p Placement, host, from afloat.HostID) ([]afloat.HostID, error) {
 	lead := s.leaderOf(p.Group)
 	sound := slices.DeleteFunc(except(lead.members(), host), func(id afloat.HostID) bool {
@@ -109,10 +109,10 @@ func (a *Agent) obeySetAside(ctx context.Context, o order) error {
 // setAsideBeforeGoingBack runs before a host is restarted in a rollback. It compares the host's replicas with those of
 // the old build, where any are left, and quarantines the ones that have diverged.
 //
-// A dispute keeps the host on the new build, since the old build would trust the disputed state, and could not always
-// be refilled. A build that is known to be faulty may corrupt any replica between its comparison and the restart, so
-// all of its replicas are then quarantined. A comparison that fails does not block the rollback, which must work
-// whatever the new build has broken.
+// If it is unknown which replicas are right, the host stays on the new build, since the old build would trust the
+// doubtful state, and could not always replace it. A build that is known to be faulty may corrupt any replica between
+// its comparison and the restart, so all of its replicas are then quarantined. A comparison that fails does not block
+// the rollback, which must work whatever the new build has broken.
 func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) error {
 	s := j.spared
 	if j.course.action != actionBack || j.NoCompare || !j.report.Compares || !s.hasLeftStart(j.id) {
@@ -153,8 +153,8 @@ func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) error {
 	return j.untilSpare(ctx, j.objection)
 }
 
-// setAllAside drains the host, and quarantines each of its replicas for which two replicas of the old build hold the
-// reference state.
+// setAllAside moves the host's leaderships away, and quarantines each of its replicas for which two replicas of the old
+// build agree on the state.
 func (j *hostJob) setAllAside(ctx context.Context, results []*comparison) error {
 	if err := j.drain(ctx); err != nil {
 		return err

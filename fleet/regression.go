@@ -52,8 +52,8 @@ func (s service) worseThan(rest service) string {
 	return ""
 }
 
-// regression compares the finished hosts with the untouched hosts, over the time between two surveys. It returns
-// [ErrRegression] if most finished hosts were far worse.
+// regression compares the finished hosts with the untouched hosts, over the time between two polls of the fleet. It
+// returns [ErrRegression] if most finished hosts were far worse.
 func regression(before, after *survey, ends *Ends) error {
 	var rest service
 	done := map[afloat.HostID]service{}
@@ -84,15 +84,17 @@ func regression(before, after *survey, ends *Ends) error {
 		ErrRegression, listed("host", worse), worse[0], done[worse[0]].worseThan(rest), ends.To))
 }
 
-// periods is a run's state for detecting regressions.
+// periods is the controller's state for detecting that upgraded hosts serve worse than the others, in consecutive
+// measuring periods.
 type periods struct {
-	// start is the survey (the hosts' collected reports) with which the present period began, or nil.
+	// start has the hosts' reports from the start of the present measuring period, or is nil.
 	start *survey
-	// lastWasWorse means that the previous period showed a regression.
+	// lastWasWorse means that the upgraded hosts served far worse than the others in the previous period.
 	lastWasWorse bool
 }
 
-// checkService ends the present period, if that is long enough, and returns an error if it is the second in a row to show a regression.
+// checkService ends the present measuring period, if that is long enough, and returns an error if it is the second in a
+// row in which the upgraded hosts served far worse than the others.
 func (r *roller) checkService(ctx context.Context) error {
 	p := &r.periods
 	if r.course.action != actionForward || r.course.ends == nil || r.NoCompare || p.start != nil && time.Since(p.start.began) < r.patience {

@@ -8,11 +8,11 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A rebalance is planned in three steps, each of which keeps what it can: hosts are divided
-// into cells, groups among the cells, and each cell's replicas among its hosts.
+// A rebalance is planned in three steps, each of which keeps what it can: hosts are divided into cells (copysets),
+// groups among the cells, and each cell's replicas among its hosts.
 
-// regroup divides hosts into cells, each with the same number of hosts per zone as one of models. It keeps hosts that
-// share groups together.
+// regroup divides hosts into cells (copysets), each with the same number of hosts per zone as one of models. It keeps
+// hosts that share groups together.
 func regroup(hosts []Host, models [][]Host, groups []Placement) [][]Host {
 	vacancies := make([]map[string]int, len(models)) // how many hosts each cell still needs, by zone
 	for i, model := range models {
@@ -25,7 +25,7 @@ func regroup(hosts []Host, models [][]Host, groups []Placement) [][]Host {
 		free = slices.DeleteFunc(free, func(other Host) bool { return other.ID == h.ID })
 	}
 
-	// An existing cell whose zones match a model stays as it is.
+	// An existing copyset stays as it is, if a new fleet would have one with the same number of hosts in each zone.
 	for _, present := range presentCells(hosts, groups) {
 		zones := countZones(present)
 		if i := slices.IndexFunc(vacancies, func(v map[string]int) bool { return maps.Equal(v, zones) }); i >= 0 {
@@ -35,7 +35,8 @@ func regroup(hosts []Host, models [][]Host, groups []Placement) [][]Host {
 		}
 	}
 
-	// Each other cell starts with the busiest free host, and keeps adding the host that shares the most groups with it.
+	// Each other copyset starts with the busiest free host, and keeps adding the host that shares the most groups with
+	// it.
 	held := map[afloat.HostID][]Placement{}
 	for _, p := range groups {
 		for _, id := range p.Hosts {
@@ -67,7 +68,7 @@ func regroup(hosts []Host, models [][]Host, groups []Placement) [][]Host {
 		}
 	}
 
-	// The remaining vacancies are filled last, so that no cell takes a host that shares groups with another cell.
+	// The remaining vacancies are filled last, so that no copyset takes a host that shares groups with another.
 	for _, h := range slices.Clone(free) {
 		join(slices.IndexFunc(vacancies, func(v map[string]int) bool { return v[h.Zone] > 0 }), h)
 	}
@@ -83,7 +84,7 @@ func countZones(hosts []Host) map[string]int {
 	return counts
 }
 
-// presentCells returns the hosts of each cell that [cellsOf] finds.
+// presentCells returns the fleet's current copysets (cells): the sets of hosts that hold groups with each other.
 func presentCells(hosts []Host, groups []Placement) [][]Host {
 	cellOf, members := cellsOf(groups), map[afloat.HostID][]Host{}
 	for _, h := range hosts {
@@ -107,8 +108,8 @@ func overlap(hosts []Host, p Placement) int {
 	return n
 }
 
-// assignGroups returns, for each cell, the indexes of the groups that it is to hold. A cell gets as many groups as it
-// would in a new fleet, starting with those of which it already has the most replicas.
+// assignGroups returns, for each cell (copyset), the indexes of the groups that it is to hold. A cell gets as many
+// groups as it would in a new fleet, starting with those of which it already has the most replicas.
 func assignGroups(cells [][]Host, groups []Placement, replicas int) [][]int {
 	type candidate struct{ group, cell, overlap int }
 	var candidates []candidate
@@ -130,7 +131,7 @@ func assignGroups(cells [][]Host, groups []Placement, replicas int) [][]int {
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return b.overlap - a.overlap })
 
-	// If the groups do not divide evenly, the first cells get one more, so put the fullest cells first.
+	// If the groups do not divide evenly, the first copysets get one more, so put the fullest copysets first.
 	fullestFirst := slices.Clone(cells)
 	slices.SortStableFunc(fullestFirst, func(a, b []Host) int { return cmp.Compare(present[cellOf[b[0].ID]], present[cellOf[a[0].ID]]) })
 	room := make([]int, len(cells))
@@ -157,7 +158,7 @@ func assignGroups(cells [][]Host, groups []Placement, replicas int) [][]int {
 	return members
 }
 
-// evenOut puts groups on a cell's hosts, and evens out their loads.
+// evenOut puts groups on a copyset's hosts, and evens out their loads.
 func evenOut(cell []Host, groups []Placement) {
 	l := newLayout(cell, groups)
 	for i, p := range groups {

@@ -12,12 +12,13 @@ import (
 	"github.com/afloat-raft/afloat/rehearsal"
 )
 
-// This file connects package rehearsal to the fleet's hosts, and to its commit.
+// This file connects package rehearsal to the fleet's hosts, so that a new feature level is tried on copies of live
+// groups before a rollout is committed.
 
 const rehearsalPath = "/v1/rehearsal"
 
-// mountRehearsal adds the admin endpoint that runs rehearsals on this host. Its [rehearsal.Stage] is closed when the
-// agent stops.
+// mountRehearsal adds the admin endpoint that tries a new feature level on copies of this host's replicas. Its
+// [rehearsal.Stage] is closed when the agent stops.
 func (a *Agent) mountRehearsal() {
 	kinds := slices.DeleteFunc(slices.Clone(a.config.Kinds), func(k afloat.Kind) bool { return k.Name == directoryKind })
 	stage := rehearsal.NewStage(a.host, kinds)
@@ -35,9 +36,10 @@ func (a *Agent) mountRehearsal() {
 	}))
 }
 
-// Rehearse tries the application levels that a commit would raise, by running live commands on copies of some groups'
-// states. It changes nothing. It uses hosts that run the new build and have passed probation, so it works as soon as
-// the first host has. If the next level fails, the error matches [rehearsal.ErrFailed], and the report says how.
+// Rehearse tries the application feature levels that committing the rollout would raise, by running live commands on
+// copies of some groups' states. It changes nothing. It uses hosts that run the new build and have been verified
+// against the old one, so it works as soon as the first host has. If the next level fails, the error matches
+// [rehearsal.ErrFailed], and the report says how.
 func (c *Client) Rehearse(ctx context.Context, o rehearsal.Options) (rehearsal.Report, error) {
 	s, err := c.surveyAll(ctx)
 	if err != nil {
@@ -64,8 +66,8 @@ func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, p
 	return report, err
 }
 
-// rehearseCommit runs a rehearsal if the commit would raise an application level, and otherwise returns no report. An
-// error blocks the commit.
+// rehearseCommit tries the new application feature levels on copies of live groups, if committing the rollout would
+// raise any, and otherwise returns no report. An error blocks the commit.
 func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, paused func() error) (*rehearsal.Report, error) {
 	levels := s.commonLevels()
 	raises := slices.ContainsFunc(s.dir.Groups, func(p Placement) bool {
@@ -82,7 +84,8 @@ func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, pause
 	return &report, err
 }
 
-// rehearsePlan completes the plan of a commit with a rehearsal, once the replicas have been found equal.
+// rehearsePlan completes the plan for `rollout commit` with a trial of the new feature levels on copies of live groups,
+// once the replicas have been found equal.
 func (c *Client) rehearsePlan(ctx context.Context, s *survey, r Rollout, p *Plan) {
 	var err error
 	if p.Rehearsal, err = c.rehearseCommit(ctx, s, r, nil); err != nil {
@@ -92,7 +95,8 @@ func (c *Client) rehearsePlan(ctx context.Context, s *survey, r Rollout, p *Plan
 	}
 }
 
-// rehearseBeforeCommit runs the rehearsal for a commit whose plan did not include one.
+// rehearseBeforeCommit tries the new feature levels on copies of live groups, if the plan for `rollout commit` has not
+// done so.
 func (d *driver) rehearseBeforeCommit(ctx context.Context, s *survey, r Rollout) error {
 	report, err := d.rehearseCommit(ctx, s, r, d.paused)
 	if report != nil && (err == nil || report.Err() != nil) {

@@ -29,7 +29,8 @@ type Relocation struct {
 	Dead []afloat.HostID `json:"dead,omitempty"`
 	// DeadInUse were declared dead too, but would still hold replicas. They are retired only if a place for those is found by the time of the repair.
 	DeadInUse []afloat.HostID `json:"dead_in_use,omitempty"`
-	// Accept are the hosts whose stores must be accepted before the whole plan can be carried out.
+	// Accept are the hosts whose stores an operator must confirm (`afloat host accept`) before the whole plan can be
+	// carried out.
 	Accept []afloat.HostID `json:"accept,omitempty"`
 	// Blockers say what else the plan has to leave undone.
 	Blockers []string `json:"blockers,omitempty"`

@@ -42,9 +42,9 @@ func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocati
 // groups and hosts in the plan. It keeps the application's learners, except on a host that it retires, and retires no
 // host while any group that still has a replica lacks a leader.
 //
-// If some groups cannot be repaired, it repairs the others, and then returns an error that says why. It also fails if
-// a host that was declared dead could not be retired, or if another host with replicas was lost meanwhile or cannot
-// read the committed levels.
+// If some groups cannot be repaired, it repairs the others, and then returns an error that says why. It also fails if a
+// host that was declared dead could not be retired, or if another host with replicas was lost meanwhile or cannot read
+// the committed feature levels.
 func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event)) error {
 	err := c.driveSince(ctx, plan.outset, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
 		s, err := d.surveySettled(ctx)
@@ -80,7 +80,8 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 	return s.checkNoneLeftBehind()
 }
 
-// checkNoneLeftBehind returns an error if replicas are placed on a host that cannot read the committed levels. Such a host answers, so no repair moves them.
+// checkNoneLeftBehind returns an error if replicas are placed on a host that cannot read the feature levels that the
+// fleet has committed to. Such a host answers, so no repair moves them.
 func (s *survey) checkNoneLeftBehind() error {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
 		return s.dir.Commit.admits(s.reports[id].Supports) || len(s.dir.HeldBy(id)) == 0
@@ -187,8 +188,8 @@ func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID)
 	return r
 }
 
-// underReplicated reports whether a group has fewer voters up than it should. A stale voter does not count if its
-// release is too old to be refilled.
+// underReplicated reports whether a group has fewer voters up than it should. A voter with an empty or old disk does
+// not count if its release is too old to receive the group's state.
 func (s *survey) underReplicated(p Placement) bool {
 	voters := p.Hosts
 	if lead := s.leads[p.Group]; lead != nil {
