@@ -62,8 +62,8 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	return fmt.Errorf("%w; it is back on %s, and its log should say why", err, former.name())
 }
 
-// tryPeers orders the host's peers to test their disks and links. The results appear in the survey (the hosts'
-// collected reports) that follows the drain.
+// tryPeers orders the host's peers to test their disks and links. The results appear in the reports that are collected
+// after the host has given up its leaderships.
 func (j *hostJob) tryPeers(ctx context.Context) error {
 	return retry(ctx, j.patience, func() error {
 		untried := j.probePeers(ctx, j.spared.probesFor(j.id))
@@ -163,8 +163,8 @@ func (j *hostJob) orderRestart(ctx context.Context, release string, boot uint64,
 	return j.order(ctx, j.id, "restart", order{holder: j.holder, Release: release, Boot: boot, Looked: r.Clock})
 }
 
-// undrain cancels the drain of a host that will not be restarted after all. If the order fails, the next controller
-// repeats it.
+// undrain lets a host lead again, if it gave up its leaderships for a restart that will not happen after all. If the
+// order fails, the next controller repeats it.
 func (j *hostJob) undrain(ctx context.Context) {
 	_ = j.briefOrder(ctx, j.id, "undrain")
 }
@@ -237,8 +237,8 @@ type catchUp struct {
 	mostLag uint64
 }
 
-// observe records a host's progress from a survey. A host of version 0.0.6 (4e5f285d) reports no restored bytes, and so
-// shows progress only as each replica finishes its restore.
+// observe records a host's progress in catching up, from the reports in s. A host of version 0.0.6 (4e5f285d) reports
+// no restored bytes, and so shows progress only as each replica finishes its restore.
 func (c *catchUp) observe(s *survey, host afloat.HostID, held []Placement) {
 	r := s.reports[host]
 	if r == nil {

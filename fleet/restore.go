@@ -43,9 +43,10 @@ type RestorePlan struct {
 	Begun, Done bool
 	// Hosts are the reports of the hosts that answer, in the order of their ids. Store says where each folder is.
 	Hosts []Report
-	// Directory is the new cluster's.
+	// Directory is the fleet directory that the new cluster will have.
 	Directory *Directory
-	// Restarts are the empty hosts whose programs cannot run the backup. They are first restarted on the one that Directory is committed to.
+	// Restarts are the empty hosts whose programs cannot run the backup. They are first restarted on the program that
+	// the backed-up fleet was committed to.
 	Restarts []afloat.HostID
 
 	cluster afloat.ClusterID
@@ -164,7 +165,7 @@ func restoredDirectory(saved *archive.Backup, draft *Directory, replicas int) (*
 
 // Restore bootstraps a new cluster from a backup, on hosts that were started empty, and returns once every group
 // serves. The hosts' cluster file gives their number and addresses, and the backup gives the groups, the backend and
-// the levels. No client is served until every group is complete. progress may be nil.
+// the feature levels. No client is served until every group is complete. progress may be nil.
 //
 // Restore first verifies the whole backup. It refuses hosts that hold anything but its own earlier work, so it can be
 // called again after any failure. It accepts the hosts' stores, so first check the folders that [Client.PlanRestore]
@@ -220,7 +221,8 @@ func (c *Client) orderRestarts(ctx context.Context, plan *RestorePlan) error {
 	})
 }
 
-// moveEmptyStore migrates a host's empty store to backend, and drops its mirror. It does nothing if backend is "".
+// moveEmptyStore migrates a host's empty store to backend, and deletes its copy on the former backend. It does nothing
+// if backend is "".
 func (c *Client) moveEmptyStore(ctx context.Context, host *Report, backend string) error {
 	if backend == "" || settledOn(host.Storage, backend) && host.Storage.Mirror == "" {
 		return nil
@@ -245,8 +247,8 @@ func (r *restoreRun) restoreAll(ctx context.Context, hosts []Report) error {
 	if err != nil || !dir.Restoring() {
 		return err
 	}
-	// Vouch for the hosts that have rebooted, or a sole voter would wait forever. That is safe because the fleet
-	// directory's quorum has just confirmed that no group has served, so no disk can lack a write.
+	// Declare the disks of rebooted hosts current (vouch for them), or a sole voter would wait forever. That is safe
+	// because the fleet directory's quorum has just confirmed that no group has served, so no disk can lack a write.
 	fanOut(len(hosts), func(i int) {
 		if hosts[i].Replicas.Unproven > 0 {
 			_ = r.Vouch(ctx, hosts[i].ID) // It fails for replicas that are still being filled. Any other failure shows below.
@@ -256,7 +258,8 @@ func (r *restoreRun) restoreAll(ctx context.Context, hosts []Report) error {
 	for _, h := range dir.Hosts {
 		r.uploads[h.ID] = semaphore.NewWeighted(uploadUnits)
 	}
-	// The fleet directory has its voters already, and lacks only the committed level.
+	// The fleet directory has its voters already, and lacks only the feature level that the backed-up fleet had
+	// committed to.
 	if err := r.addVoters(ctx, restoreRequest{afloat.GroupBackup{Group: DirectoryGroup}, dir.Own.Hosts}); err != nil {
 		return err
 	}

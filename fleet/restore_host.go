@@ -96,8 +96,9 @@ func (a *Agent) restoring(ctx context.Context) (*Directory, error) {
 	return dir, err
 }
 
-// hurryWhileRestoring lifts the rate limit on bulk I/O if e is a directory that is being restored, until e is outdated.
-// No client is served during a restore, and everything waits for the groups to be copied.
+// hurryWhileRestoring lifts the rate limit on bulk I/O if e, the host's current version of the fleet directory, shows a
+// restore in progress. The limit returns once a newer version replaces e. No client is served during a restore, and
+// everything waits for the groups to be copied.
 func (a *Agent) hurryWhileRestoring(e *edition) {
 	if !e.dir.Restoring() {
 		return
@@ -124,7 +125,8 @@ func (a *Agent) restoreGroup(ctx context.Context, req restoreRequest, body io.Re
 	return err
 }
 
-// restoreVoters gives a restored group its other voters, and the committed level. It skips what is done.
+// restoreVoters adds a restored group's other voters, and raises it to the feature level that the fleet has committed
+// to. It skips the steps that are already done.
 func (a *Agent) restoreVoters(ctx context.Context, req restoreRequest) error {
 	dir, err := a.restoring(ctx)
 	if err != nil {

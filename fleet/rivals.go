@@ -25,20 +25,23 @@ import (
 // other can be detected. It spreads between the hosts' copies of the fleet directory.
 type Ancestry struct {
 	Made afloat.Incarnation `json:"made,string"`
-	// Name is drawn at random, so an incarnation that has two ancestries was given out twice.
+	// Name is drawn at random, so two records with the same Made reveal that two recoveries were given the same id.
 	Name uint64 `json:"name,string"`
-	// Knew has the epochs of the recoveries that this one knew of, leaving out any that one of those knew of in turn.
+	// Knew identifies, by their epochs, the earlier forced recoveries that this one knew of. It leaves out any that one
+	// of those knew of in turn.
 	Knew []uint32 `json:"knew,omitempty"`
 }
 
-// ancestries is a list that is sorted by incarnation, and then by name.
+// ancestries lists, for forced recoveries, which earlier ones each knew of. It is sorted by the recovery's id
+// (incarnation), and then by name.
 type ancestries []Ancestry
 
 func (a Ancestry) compare(b Ancestry) int {
 	return cmp.Or(cmp.Compare(a.Made, b.Made), cmp.Compare(a.Name, b.Name))
 }
 
-// withAncestries returns d itself if it already has every ancestry in more, and otherwise a copy with them added.
+// withAncestries adds to a copy of d the records in more, each of which says what a forced recovery knew of earlier
+// ones. It returns d itself if it has them all.
 func (d *Directory) withAncestries(more ...Ancestry) *Directory {
 	all := slices.SortedStableFunc(slices.Values(slices.Concat(d.Ancestries, more)), Ancestry.compare)
 	if all = slices.CompactFunc(all, func(a, b Ancestry) bool { return a.compare(b) == 0 }); len(all) == len(d.Ancestries) {
@@ -62,8 +65,9 @@ func (as ancestries) of(made afloat.Incarnation) ancestries {
 	return as[first:sort.Search(len(as), func(i int) bool { return as[i].Made > made })]
 }
 
-// knew reports whether the recovery made knew of the recovery earlier, directly or through another recovery. A recovery
-// without an ancestry counts as knowing of all earlier ones. It is a veto, or was made by version 0.0.6.
+// knew reports whether the forced recovery made knew of the recovery earlier, directly or through another recovery. A
+// recovery with no such record counts as knowing of all earlier ones. It was made by version 0.0.6, or is an entry that
+// only stops two conflicting histories (a veto).
 func (as ancestries) knew(made, earlier afloat.Incarnation) bool {
 	own := as.of(made)
 	return made.Replaces(earlier) && (len(own) == 0 || slices.ContainsFunc(own, func(a Ancestry) bool { return as.leadTo(a, earlier) }))
@@ -76,7 +80,8 @@ func (as ancestries) leadTo(from Ancestry, earlier afloat.Incarnation) bool {
 	})
 }
 
-// areRivals reports whether replicas of two recorded incarnations, which may be equal, can be of recoveries that knew nothing of each other.
+// areRivals reports whether replicas of two recorded history ids (incarnations), which may be equal, can come from
+// forced recoveries that knew nothing of each other.
 func (as ancestries) areRivals(i, j afloat.Incarnation) bool {
 	if i == j {
 		return len(as.of(i)) > 1
@@ -84,8 +89,8 @@ func (as ancestries) areRivals(i, j afloat.Incarnation) bool {
 	return !as.knew(max(i, j), min(i, j))
 }
 
-// withAncestryOf returns d with the ancestry of the recovery made, unless an earlier run has added it. shown are the
-// incarnations of the replicas that the recovery saw.
+// withAncestryOf returns d with a record of which earlier forced recoveries the recovery made knew of, unless an
+// earlier run has added it. shown has the history ids (incarnations) of the replicas that the recovery saw.
 func (d *Directory) withAncestryOf(group afloat.GroupID, made afloat.Incarnation, shown []afloat.Incarnation) *Directory {
 	as, own := d.ancestries(), Ancestry{Made: made, Name: rand.Uint64()}
 	if len(as.of(made)) > 0 {
@@ -99,10 +104,11 @@ func (d *Directory) withAncestryOf(group afloat.GroupID, made afloat.Incarnation
 	return d.withAncestries(own)
 }
 
-// spreadAncestry sends a recovery's ancestry to the survivor and the fleet directory's hosts. It runs before the
-// recovery is recorded, so that no host learns of the recovery without its ancestry. The directory's log cannot hold
-// ancestries, since a replica on version 0.0.6 would drop the field, and so diverge. Only the survivor must get it, and
-// passes it on to any host of the directory that lacks it.
+// spreadAncestry sends the list of earlier recoveries that a forced recovery knew of (its ancestry) to the replica that
+// it keeps (the survivor) and to the fleet directory's hosts. It runs before the recovery is recorded, so that no host
+// learns of the recovery without its ancestry. The directory's log cannot hold ancestries, since a replica on version
+// 0.0.6 would drop the field, and so diverge. Only the survivor must get it, and passes it on to any host of the
+// directory that lacks it.
 func (d *driver) spreadAncestry(ctx context.Context, plan Recovery, made afloat.Incarnation) error {
 	dir := d.learn(d.known.Load().withAncestryOf(plan.Group, made, plan.shown()))
 	others := slices.DeleteFunc(except(dir.Own.Hosts, plan.Survivor), func(id afloat.HostID) bool { return plan.survey.reports[id] == nil })
@@ -110,7 +116,8 @@ func (d *driver) spreadAncestry(ctx context.Context, plan Recovery, made afloat.
 	return d.insist(ctx, d.patience, func() error { return d.tell(ctx, plan.survey, plan.Survivor, dir) })
 }
 
-// contenders returns the recorded incarnations of a group that are rivals of its last recovery.
+// contenders returns a group's recorded forced recoveries that conflict with its last one, because neither knew of the
+// other.
 func (d *Directory) contenders(group afloat.GroupID) []afloat.Incarnation {
 	made := slices.DeleteFunc(slices.Clone(d.Recoveries[group]), d.Recoveries.IsStruck)
 	if len(made) == 0 {
@@ -122,9 +129,10 @@ func (d *Directory) contenders(group afloat.GroupID) []afloat.Incarnation {
 	})
 }
 
-// withVetoes returns dir with a veto for each group in which this host's replica would otherwise be replaced by a
-// rival, merely because of the clocks. It runs before the host acts on the record, so that no leader of the rival
-// history can get that replica quarantined.
+// withVetoes handles two forced recoveries of a group that knew nothing of each other. If this host's replica would be
+// replaced by the other recovery merely because of the clocks, it returns dir with an entry that stops both histories
+// (a veto). It runs before the host acts on the list of recoveries, so that no leader of the other history can get that
+// replica quarantined.
 func (a *Agent) withVetoes(dir *Directory) *Directory {
 	for group, made := range dir.Recoveries {
 		if group == reservations {
@@ -142,8 +150,8 @@ func (a *Agent) withVetoes(dir *Directory) *Directory {
 	return dir
 }
 
-// heedRecord makes the host stop the replicas that the recoveries in dir have replaced. It returns dir with this host's
-// vetoes added.
+// heedRecord makes the host stop the replicas that the forced recoveries in dir have replaced. It returns dir with any
+// entries that this host adds in order to stop two conflicting recoveries (vetoes).
 func (a *Agent) heedRecord(dir *Directory) *Directory {
 	if len(dir.Recoveries) == 0 {
 		return dir
@@ -157,7 +165,7 @@ func (a *Agent) heedRecord(dir *Directory) *Directory {
 }
 
 // rivalry returns a message that asks the operator to choose a history, if the hosts' replicas of a group belong to
-// rival recoveries. Otherwise it returns "".
+// forced recoveries that knew nothing of each other. Otherwise it returns "".
 func (d *Directory) rivalry(group afloat.GroupID, histories map[afloat.HostID]afloat.Incarnation) string {
 	a, holders := d.ancestries(), map[afloat.Incarnation][]afloat.HostID{}
 	for _, id := range sortedKeys(histories) {
@@ -185,8 +193,8 @@ func (d *Directory) rivalry(group afloat.GroupID, histories map[afloat.HostID]af
 	return ""
 }
 
-// checkNoRivals refuses a recovery if its candidates belong to rival recoveries, since only the operator can choose
-// between those.
+// checkNoRivals refuses a forced recovery if the remaining replicas belong to earlier recoveries that knew nothing of
+// each other, since only the operator can choose between those.
 func (r *Recovery) checkNoRivals(ranked []*candidate) error {
 	histories := map[afloat.HostID]afloat.Incarnation{}
 	for _, c := range ranked {
@@ -198,7 +206,8 @@ func (r *Recovery) checkNoRivals(ranked []*candidate) error {
 	return nil
 }
 
-// leaderlessRecovered returns the incarnation of each host's replica, for each group without a leader whose recovered replicas have stopped.
+// leaderlessRecovered returns the history id (incarnation) of each host's replica, for each group without a leader
+// whose recovered replicas have stopped.
 func (s *survey) leaderlessRecovered() map[afloat.GroupID]map[afloat.HostID]afloat.Incarnation {
 	histories := map[afloat.GroupID]map[afloat.HostID]afloat.Incarnation{}
 	for id, report := range s.reports {
@@ -214,8 +223,9 @@ func (s *survey) leaderlessRecovered() map[afloat.GroupID]map[afloat.HostID]aflo
 	return histories
 }
 
-// gatherVetoes fetches the hosts' records of recoveries if a veto may have stopped a group. The survey's copy may lack
-// the veto, since adding one creates no new version of the fleet directory.
+// gatherVetoes fetches the hosts' lists of forced recoveries, if a host may have stopped a group by adding an entry
+// against two conflicting recoveries (a veto). The copy in s may lack that entry, since adding it creates no new
+// version of the fleet directory.
 func (s *survey) gatherVetoes(ctx context.Context, c *Client) {
 	hosts := map[afloat.HostID]bool{}
 	for _, histories := range s.leaderlessRecovered() {
@@ -226,7 +236,8 @@ func (s *survey) gatherVetoes(ctx context.Context, c *Client) {
 	}
 }
 
-// rivalries returns a problem for each group that a veto has stopped.
+// rivalries returns a line of status for each group that was stopped because two of its forced recoveries knew nothing
+// of each other.
 func (s *survey) rivalries() (problems []string) {
 	histories := s.leaderlessRecovered()
 	for _, group := range sortedKeys(histories) {

@@ -64,8 +64,8 @@ func (a *Agent) takeSignOfLife(r *http.Request) {
 	}
 }
 
-// observe records the outcome of a survey. A host counts as alive only after two reports from the same process, which
-// shows that it is not in a crash loop.
+// observe records which hosts have answered a poll. A host counts as alive only after two reports from the same
+// process, which shows that it is not in a crash loop.
 func (c *rollCall) observe(s *survey) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -14,7 +14,7 @@ import (
 type RollingRestart struct {
 	// Only are the hosts that the operator chose, or empty for all.
 	Only []afloat.HostID `json:"only,omitempty"`
-	// Boots has each host's boot id from before the restart.
+	// Boots has the id of each host's process from before the restart. A host with another id has been restarted.
 	Boots map[afloat.HostID]uint64 `json:"boots"`
 }
 

@@ -13,11 +13,12 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// This file is the controller's side of a probation. The controller compares the replicas of a host that runs a new
-// build, and then either ends the probation or halts the rollout.
+// This file is the controller's side of a probation, in which a host on a new build votes, but neither leads nor
+// answers. The controller compares the replicas of a host that runs a new build, and then either ends the probation or
+// halts the rollout.
 
 const (
-	// Without a soak, the canary stays on probation (with a state that is not yet verified) until it has applied
+	// If Rollout.Soak is 0, the first upgraded host (the canary) neither leads nor answers until it has applied
 	// canaryEntries entries, or for canaryTime. A canary that has applied no command passes at once.
 	canaryEntries = 1000
 	canaryTime    = 2 * time.Second
@@ -29,7 +30,8 @@ const (
 	// These bound the number of comparisons in flight on a host. Comparing a small group is mostly waiting for its
 	// followers, so a host with thousands of groups runs more at once. See sharesOf.
 	fewestShares, mostShares = 16, 256
-	// While the fleet soaks, the wait between two comparisons is this many times as long as the last one took.
+	// During the observation period between waves, the wait between two comparisons is this many times as long as the
+	// last one took.
 	soakIdleFactor = 50
 )
 
@@ -65,7 +67,8 @@ func (j *hostJob) hasRestarted(ctx context.Context) bool {
 	return r != nil && r.Boot != j.report.Boot
 }
 
-// compareUnderTraffic compares the host's replicas once, and the canary's again after its soak.
+// compareUnderTraffic compares the host's replicas with their peers. It compares those of the first upgraded host (the
+// canary) again after its observation period.
 func (j *hostJob) compareUnderTraffic(ctx context.Context) error {
 	began := time.Now()
 	entries, err := j.compareAndHalt(ctx)
@@ -90,8 +93,9 @@ func (j *hostJob) compareUnderTraffic(ctx context.Context) error {
 func (j *hostJob) compareAndHalt(ctx context.Context) (entries uint64, err error) {
 	s := j.look(ctx)
 	groups := slices.DeleteFunc(j.applicationGroups(s), func(p Placement) bool {
-		// Skip a group that has excused replicas if this host's is one of them, or if too few others are left to
-		// compare with. A replica that was unhealthy before the run began is not this build's fault.
+		// Some replicas are known to be broken or on dead hosts (excused). Skip their group if this host's replica is
+		// one of them, or if too few others are left to compare with. A replica that was unhealthy before the rollout
+		// began is not this build's fault.
 		sound := slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return s.excused(id, p.Group) })
 		return len(sound) < len(p.Hosts) && (len(sound) < 2 || !slices.Contains(sound, j.id) || s.leads[p.Group] == nil)
 	})
@@ -154,8 +158,9 @@ func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placeme
 	return results, err
 }
 
-// settle acts on the comparisons: it quarantines each diverged replica, stops disputed groups from answering, and sends
-// the host the remaining findings. It returns a description of each difference.
+// settle acts on the comparisons: it quarantines each diverged replica, stops a group from answering if it is unknown
+// which of its replicas are right, and sends the host the remaining findings. It returns a description of each
+// difference.
 func (j *hostJob) settle(ctx context.Context, s *survey, results []*comparison) (map[afloat.GroupID]string, error) {
 	var findings Findings
 	differences, errs := map[afloat.GroupID]string{}, make([]error, len(results))
@@ -181,8 +186,8 @@ func (j *hostJob) settle(ctx context.Context, s *survey, results []*comparison) 
 	return differences, cmp.Or(errs...)
 }
 
-// compareWhileSoaking returns a function for a soak to call repeatedly. The function compares the hosts' replicas again
-// whenever that is due.
+// compareWhileSoaking returns a function to call repeatedly during the observation period between waves. The function
+// compares the hosts' replicas again whenever that is due.
 func (r *roller) compareWhileSoaking(ctx context.Context, hosts []afloat.HostID) func() error {
 	due := time.Now().Add(canaryTime)
 	return func() error {

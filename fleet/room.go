@@ -62,8 +62,8 @@ func (s *survey) room() room {
 }
 
 // needs estimates the disk space that a new replica may take on a host. The log counts twice, because a host's groups
-// share its log files, so it must snapshot all groups before it can delete much. A mirror backend adds another copy of
-// the log, and shares the snapshots.
+// share its log files, so it must snapshot all groups before it can delete much. During a migration, the second backend
+// adds another copy of the log, and shares the snapshots.
 func (r room) needs(host afloat.HostID, group afloat.GroupID) int64 {
 	size := r.sizeOf(group)
 	needed := size.snapshot + 2*size.log - r.copied(host, group)

@@ -8,13 +8,13 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// reportGap limits the rate of requests: the next round waits this long for each report that the previous round
-// requested.
+// reportGap limits the rate at which a controller requests reports from hosts. The next batch of requests waits this
+// long for each report in the previous batch.
 const reportGap = time.Millisecond
 
-// rounds batches the requests of concurrent surveys, so that they share reports. In a fleet of 600 hosts, each of a
-// wave's 120 jobs polls some 110 hosts. Without sharing, that is 13,000 reports for each poll, and healthy hosts then
-// look down. With rounds it is 600, and at most 1,000 a second.
+// rounds batches the requests of concurrent polls of the fleet (surveys), so that they share reports. In a fleet of 600
+// hosts, each of a wave's 120 jobs polls some 110 hosts. Without sharing, that is 13,000 reports for each poll, and
+// healthy hosts then look down. With rounds it is 600, and at most 1,000 a second.
 //
 // Nothing is cached. A survey joins only a round that has not begun, so each report is made after it was requested. A
 // slow host delays only the surveys that asked for it.
@@ -34,7 +34,8 @@ type inquiry struct {
 	err    error
 }
 
-// join adds hosts to the next round, and returns the inquiry for each. fetch must have its own timeout.
+// join adds hosts to the next batch of requests for reports, and returns the pending request for each. fetch must have
+// its own timeout.
 func (r *rounds) join(hosts []Host, fetch func(Host) (*Report, error)) []*inquiry {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -20,7 +20,8 @@ type ServiceReport struct {
 	// CommandsPerSecond and RefusalsPerSecond are means over the last five seconds. The former includes the latter.
 	CommandsPerSecond float64 `json:"commands_per_s"`
 	RefusalsPerSecond float64 `json:"refusals_per_s"`
-	// Handlers is only in a host's report.
+	// Handlers counts the runs of each of the service's handlers. It is set only in a host's report, and not in the
+	// fleet's sum.
 	Handlers []HandlerRuns `json:"handlers,omitempty"`
 	Outbox   Outbox        `json:"outbox"`
 	// TimersLate is how long ago the first timer that has not fired was due.
@@ -81,14 +82,15 @@ func (l ConsumerLag) Compare(other ConsumerLag) int {
 // Migration is how far a migration of stored data has come.
 type Migration struct {
 	Name string `json:"name"`
-	// Level is the application level at which it begins.
+	// Level is the application's feature level at which the migration begins.
 	Level uint16 `json:"level"`
 	// Keys counts the keys that the migration has visited. Just after a group has changed its leader, some count
 	// twice or not at all.
 	Keys uint64 `json:"keys"`
 	// Finished has, in a host's report, the first and last of each range of slots whose keys are all visited.
 	Finished [][2]int `json:"finished,omitempty"`
-	// Percent is, in a status, the share of those slots, rounded down. It is 100 only when the migration has ended.
+	// Percent is, in a status, the share of slots whose keys are all visited, rounded down. It is 100 only when the
+	// migration has ended.
 	Percent int `json:"percent"`
 }
 

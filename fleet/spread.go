@@ -14,9 +14,9 @@ import (
 
 // Spread says how well the groups, the fleet directory's too, are spread over the zones.
 type Spread struct {
-	// Zones counts those of the fleet's hosts, whether they are up or not.
+	// Zones is the number of zones that the fleet's hosts are in, whether those hosts are up or not.
 	Zones int `json:"zones"`
-	// SurvivesZoneLoss means that Exposed is empty.
+	// SurvivesZoneLoss means that every group would keep a majority after the loss of any one zone.
 	SurvivesZoneLoss bool `json:"survives_zone_loss"`
 	// Exposed are the groups that the loss of some one zone would leave without a majority of their voters.
 	Exposed []afloat.GroupID `json:"exposed,omitempty"`
@@ -113,9 +113,9 @@ func (s *survey) spreadNotices(spread Spread) []string {
 	return []string{notice + "; unless automatic repair widens them, run `afloat rebalance`"}
 }
 
-// mostWidenedLoad limits the replicas that widening may put on one host, as a multiple of the busiest host's load
-// before. If a host would get more, its zone is too small to hold a replica of every group, as when one host has joined
-// under a new zone name. Nothing is then moved automatically.
+// mostWidenedLoad limits the replicas that automatically spreading groups over more zones may put on one host, as a
+// multiple of the busiest host's load before. If a host would get more, its zone is too small to hold a replica of
+// every group, as when one host has joined under a new zone name. Nothing is then moved automatically.
 const mostWidenedLoad = 3
 
 // widen changes groups, in place, so that healthy groups which use fewer zones than they could are spread over more. It
@@ -127,7 +127,7 @@ func (s *survey) widen(groups []Placement, doubts map[afloat.GroupID]string, tak
 		if !z.isNarrow(p.Hosts) || doubts[p.Group] != "" || s.whole([]Placement{p}) != nil || s.misplaced(p) || slices.ContainsFunc(p.Hosts, deaf) {
 			continue
 		}
-		// The leader stays, so the healer does not move itself out of the fleet directory.
+		// The leader stays, so the host that runs automatic repair does not move itself out of the fleet directory.
 		if next := heirs.widen(p, s.leads[p.Group].Leader); len(s.toAcceptForMoves(next)) == 0 {
 			widened[i] = next
 		}

@@ -14,7 +14,7 @@ import (
 // A host is restarted only on a program that can start. The restart order calls [Options.Check] itself. For plans and
 // status, the host also keeps checking its own program, and the old and new programs of an open rollout.
 
-// startCheckGap is the pause between two rounds of those checks.
+// startCheckGap is the pause between two rounds of checking that this host's programs could start.
 const startCheckGap = 2 * time.Second
 
 // Check returns the error with which [Start] would refuse its arguments, or the files that they name. It opens no store and no port,

@@ -25,10 +25,10 @@ func (s *survey) knowsFormats() bool {
 	return !slices.ContainsFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Storage.Format == 0 })
 }
 
-// upgradeStores upgrades the hosts' stores to format 2, as part of a commit. It is needed because a release without
-// protocol level 3 raises no floor that would trigger the upgrade. It does nothing while some host runs version 0.0.6
-// (4e5f285d), since the others may have left that build by hand, and must still be able to return. A host that is down
-// is upgraded by the next commit.
+// upgradeStores upgrades the hosts' stores to format 2, as part of committing a rollout. It is needed because a release
+// without protocol level 3 never raises a store's minimum feature level, which would otherwise trigger the upgrade. It
+// does nothing while some host runs version 0.0.6 (4e5f285d), since the others may have left that build by hand, and
+// must still be able to return. A host that is down is upgraded by the next commit.
 func (d *driver) upgradeStores(ctx context.Context) error {
 	s, err := d.surveyPatiently(ctx)
 	if err != nil || !s.knowsFormats() {

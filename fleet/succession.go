@@ -6,9 +6,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// cellsOf derives the actual cells from the placements: a cell is a set of hosts that are connected by shared groups.
-// It maps each host that holds a group to a representative host of its cell (union-find). Cells are not stored, so they
-// cannot be out of date.
+// cellsOf derives the actual cells (copysets) from the placements: a cell is a set of hosts that are connected by
+// shared groups. It maps each host that holds a group to a representative host of its cell (union-find). Cells are not
+// stored, so they cannot be out of date.
 func cellsOf(groups []Placement) map[afloat.HostID]afloat.HostID {
 	cells := map[afloat.HostID]afloat.HostID{}
 	find := func(id afloat.HostID) afloat.HostID {
@@ -34,9 +34,9 @@ func cellsOf(groups []Placement) map[afloat.HostID]afloat.HostID {
 
 // succession chooses new hosts for the replicas of hosts that leave. Zones come first: a replica goes to a zone with
 // the fewest replicas of its group. Within that zone it goes to the leaving host's successor, else to a host of the
-// group's cell, else to the least loaded host, which thereby joins that cell. A host that already has its share comes
-// last, since twice its usual replicas could exhaust its memory. So a cell that loses a host borrows only as many other
-// hosts as it takes to carry that host's load.
+// group's cell (copyset), else to the least loaded host, which thereby joins that cell. A host that already has its
+// share comes last, since twice its usual replicas could exhaust its memory. So a cell that loses a host borrows only
+// as many other hosts as it takes to carry that host's load.
 type succession struct {
 	*layout
 	leaving []afloat.HostID
@@ -47,18 +47,19 @@ type succession struct {
 	// learners are the application's learners, which are never chosen to become voters.
 	learners replicaSet
 	// givenUp are the replicas that a forced recovery has replaced. Their hosts are chosen first, since an interrupted
-	// recovery meant to refill them.
+	// recovery meant to give them the recovered state.
 	givenUp replicaSet
 	// successors maps a leaving host to an empty host in the same zone, which takes its place.
 	successors map[afloat.HostID]afloat.HostID
 	cells      map[afloat.HostID]afloat.HostID
-	// borrowed has a pair {cell, host} for each host that this plan has added to a cell.
+	// borrowed has a pair {copyset, host} for each host that this plan has added to a copyset.
 	borrowed map[[2]afloat.HostID]bool
 	// share is the number of replicas beyond which a host is chosen only if no other host in its zone fits.
 	share int
 }
 
-// overloadDivisor sets a host's share to the mean load plus 1/overloadDivisor of it.
+// overloadDivisor sets how many replicas a host may hold before a repair prefers other hosts: the mean, plus
+// 1/overloadDivisor of the mean.
 const overloadDivisor = 8
 
 func newSuccession(dir *Directory, leaving []afloat.HostID, fit func(afloat.HostID) bool) *succession {
@@ -84,7 +85,8 @@ func newSuccession(dir *Directory, leaving []afloat.HostID, fit func(afloat.Host
 	return s
 }
 
-// succession returns a succession for the leaving hosts, which chooses among the surveyed hosts that can take replicas.
+// succession returns a planner that chooses new hosts for the replicas of the leaving hosts, among those that have
+// reported and can take replicas.
 func (s *survey) succession(leaving ...afloat.HostID) *succession {
 	return s.successionAmong(s.takers(), leaving)
 }

@@ -106,7 +106,8 @@ func (s *Supervisor) Path(release string) string {
 // guessed reports whether nobody chose this release, so that it runs only because it is first in the supervisor's list.
 func (s *Supervisor) guessed() bool { return s != nil && os.Getenv(SupervisorGuessedEnv) == "true" }
 
-// Failed returns the value for [Options.Failed].
+// Failed names the release that the supervisor last saw crash or fail to start, or returns "". Use it for
+// [Options.Failed].
 func (s *Supervisor) Failed() string {
 	if s == nil {
 		return ""

@@ -15,7 +15,7 @@ const hottestListed = 5
 // Traffic is what clients have asked of a host, or of the fleet, in the last five to ten seconds. The rates leave the directory out.
 type Traffic struct {
 	status.Rates
-	// ErrorsPerSecond is as in [status.Requests].
+	// ErrorsPerSecond is the rate of failed requests, as defined in [status.Requests].
 	ErrorsPerSecond float64 `json:"errors_per_s"`
 	// Connections are those that are open now. It is nil unless the application counts them: see [Options.Connections].
 	Connections *int `json:"connections"`
@@ -43,7 +43,7 @@ type GroupLoad struct {
 	// Leader is 0 if none has reported. Hosts has the preferred leader first.
 	Leader afloat.HostID   `json:"leader"`
 	Hosts  []afloat.HostID `json:"hosts"`
-	// Rates sums up its replicas, so a change of leader loses nothing. It is nil if that is unknown,
+	// Rates is the sum over the group's replicas, so a change of leader loses nothing. It is nil if that is unknown,
 	// since no leader has reported, or the leader's build measures no traffic.
 	Rates *status.Rates `json:"rates"`
 	// StoredBytes is the size of the leader's snapshot, and of its log since that.

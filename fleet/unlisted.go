@@ -31,8 +31,8 @@ func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {
 	return holders
 }
 
-// holdsUnlisted reports whether this host has a replica of a group that dir does not list. An unaccepted store may have
-// replaced one that had such a replica, so it never withdraws an earlier announcement.
+// holdsUnlisted reports whether this host has a replica of a group that dir does not list. A store that no operator has
+// confirmed may have replaced one that had such a replica, so it never withdraws an earlier announcement.
 func (a *Agent) holdsUnlisted(dir *Directory, st *afloat.HostStatus) bool {
 	if dir.Announced[a.self.ID].HoldsUnlisted && !st.Accepted {
 		return true
@@ -47,7 +47,7 @@ func (a *Agent) holdsUnlisted(dir *Directory, st *afloat.HostStatus) bool {
 	return slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return dir.lacks(g.Group) })
 }
 
-// heldIn returns the groups that dir places on this host. It uses the current edition's list if it can.
+// heldIn returns the groups that dir places on this host. It uses the cached list if dir is the host's current version.
 func (a *Agent) heldIn(dir *Directory) []Placement {
 	if e := a.edition.Load(); e.dir == dir {
 		return e.held
@@ -55,7 +55,8 @@ func (a *Agent) heldIn(dir *Directory) []Placement {
 	return dir.HeldBy(a.self.ID)
 }
 
-// unlistedToAnnounce returns the unlisted groups that this host holds or expects, and those that it has announced before and is not known to have left.
+// unlistedToAnnounce returns the groups outside the fleet directory that this host should tell its peers about: those
+// that it holds or expects, and those that it has announced before and is not known to have left.
 func (a *Agent) unlistedToAnnounce(dir *Directory, holdsAny bool) ([]afloat.GroupID, error) {
 	var ids []afloat.GroupID
 	if holdsAny {
@@ -74,8 +75,8 @@ func (a *Agent) unlistedToAnnounce(dir *Directory, holdsAny bool) ([]afloat.Grou
 	return slices.Compact(ids), nil
 }
 
-// unlistedNotLeft returns the unlisted groups that this host has announced, except those that it has left according to
-// its store or the group's leader.
+// unlistedNotLeft returns the groups outside the fleet directory that this host has told its peers that it holds,
+// except those that it has left according to its store or the group's leader.
 func (a *Agent) unlistedNotLeft(ctx context.Context, dir *Directory) []afloat.GroupID {
 	return slices.DeleteFunc(slices.Clone(dir.Announced[a.self.ID].Unlisted), func(group afloat.GroupID) bool {
 		shown := a.shownLeft.Load()
@@ -83,8 +84,8 @@ func (a *Agent) unlistedNotLeft(ctx context.Context, dir *Directory) []afloat.Gr
 	})
 }
 
-// unlistedMissing returns the groups of unlistedNotLeft that the host neither holds nor expects. Their replicas may
-// have been lost.
+// unlistedMissing returns the groups outside the fleet directory that this host has announced and not left, but neither
+// holds nor expects. Their replicas may have been lost.
 func (a *Agent) unlistedMissing(ctx context.Context, dir *Directory) []afloat.GroupID {
 	return slices.DeleteFunc(a.unlistedNotLeft(ctx, dir), func(group afloat.GroupID) bool {
 		_, err := a.host.Group(group).Status(ctx)
@@ -97,9 +98,9 @@ func (a *Agent) hasLeft(ctx context.Context, group afloat.GroupID) bool {
 	return left
 }
 
-// unlistedMemberships returns the unlisted groups that this host should hold. A host that has lost its disk cannot know
-// them, so it asks other hosts. The result has the groups in which they report it as a member, and those that it has
-// announced and no host reports. It also records the groups that the host turns out to have left.
+// unlistedMemberships returns the groups outside the fleet directory that this host should hold. A host that has lost
+// its disk cannot know them, so it asks other hosts. The result has the groups in which they report it as a member, and
+// those that it has announced and no host reports. It also records the groups that the host turns out to have left.
 func (a *Agent) unlistedMemberships(ctx context.Context, dir *Directory) []afloat.GroupID {
 	groups := slices.DeleteFunc(a.unlistedNotLeft(ctx, dir), a.expected.has)
 	holders := slices.DeleteFunc(dir.hostIDs(), func(id afloat.HostID) bool { return !dir.Announced[id].HoldsUnlisted })
@@ -127,8 +128,8 @@ func (a *Agent) unlistedMemberships(ctx context.Context, dir *Directory) []afloa
 	return groups
 }
 
-// doubtOfUnlisted explains why the host's store may lack unlisted groups that its previous store had, or returns "". It
-// is possible that no other host knows of those groups.
+// doubtOfUnlisted explains why the host's store may lack groups outside the fleet directory that its previous store
+// had, or returns "". It is possible that no other host knows of those groups.
 func (a *Agent) doubtOfUnlisted(ctx context.Context, dir *Directory) string {
 	if st, _ := a.host.Status(ctx); dir.Announced[a.self.ID].HoldsUnlisted && !st.Accepted {
 		return "this host has held some of the application's own groups, and its store is not accepted, so it may lack them. " +
@@ -146,14 +147,15 @@ func (d *Directory) lacks(group afloat.GroupID) bool {
 	return group > afloat.GroupID(len(d.Groups)+len(d.Pending)) && group != DirectoryGroup
 }
 
-// silentWithUnlisted returns the silent hosts that have announced that they hold unlisted groups.
+// silentWithUnlisted returns the silent hosts that have announced that they hold groups which the fleet directory does
+// not list.
 func (s *survey) silentWithUnlisted() []afloat.HostID {
 	return slices.DeleteFunc(sortedKeys(s.down), func(id afloat.HostID) bool { return !s.dir.Announced[id].HoldsUnlisted })
 }
 
-// checkUnseen refuses to retire a silent host that may share an unlisted group with other silent hosts, since no report
-// would show that group. It relies on the hosts' announcements. Hosts in leaving do not count, since the operator has
-// given them up together.
+// checkUnseen refuses to retire a silent host that may share a group outside the fleet directory with other silent
+// hosts, since no report would show that group. It relies on the hosts' announcements. Hosts in leaving do not count,
+// since the operator has given them up together.
 func (s *survey) checkUnseen(host afloat.HostID, leaving []afloat.HostID) error {
 	unseen := s.silentWithUnlisted()
 	if others := except(unseen, leaving...); len(others) > 0 && slices.Contains(unseen, host) {
@@ -163,7 +165,7 @@ func (s *survey) checkUnseen(host afloat.HostID, leaving []afloat.HostID) error 
 	return nil
 }
 
-// unlistedWithLeaders returns the voters of each unlisted group that has a leader.
+// unlistedWithLeaders returns the voters of each group that has a leader, and that the fleet directory does not list.
 func (s *survey) unlistedWithLeaders() (groups []Placement) {
 	for _, group := range sortedKeys(s.unlistedGroups()) {
 		if lead := s.leaderOf(group); lead != nil {
@@ -175,8 +177,8 @@ func (s *survey) unlistedWithLeaders() (groups []Placement) {
 
 func (r *Replica) members() []afloat.HostID { return slices.Concat(r.Voters, r.Learners) }
 
-// mayCountOn reports whether a host may be a member of a leaderless unlisted group. It is not if it holds no replica of
-// the group, and every member that any replica names has answered.
+// mayCountOn reports whether a host may be a member of a leaderless group that the fleet directory does not list. It is
+// not if it holds no replica of the group, and every member that any replica names has answered.
 func (s *survey) mayCountOn(host afloat.HostID, group afloat.GroupID, holders []afloat.HostID) bool {
 	return slices.ContainsFunc(holders, func(holder afloat.HostID) bool {
 		view := s.adrift(holder, group)
@@ -184,8 +186,8 @@ func (s *survey) mayCountOn(host afloat.HostID, group afloat.GroupID, holders []
 	})
 }
 
-// unlistedOn returns the unlisted groups of which a host is, or may be, a member. leads has the status of their
-// leaders.
+// unlistedOn returns the groups outside the fleet directory of which a host is, or may be, a member. leads has the
+// status of their leaders.
 func (s *survey) unlistedOn(host afloat.HostID, leads map[afloat.GroupID]*Replica) (groups []afloat.GroupID) {
 	holders := s.unlistedGroups()
 	for _, group := range sortedKeys(holders) {
@@ -201,8 +203,8 @@ func unlistedError(host afloat.HostID, groups []afloat.GroupID) error {
 		"See that each has a leader, move it with `afloat group add-replica` and `afloat group remove-replica`, and run this again", host, listed("group", groups))
 }
 
-// confirmUnlisted returns nil once every unlisted group has shown that none of hosts is a member. A leader's answer
-// counts only if a quorum confirms it.
+// confirmUnlisted returns nil once every group outside the fleet directory has shown that none of hosts is a member. A
+// leader's answer counts only if a quorum confirms it.
 func (d *driver) confirmUnlisted(ctx context.Context, hosts []afloat.HostID) error {
 	return d.insist(ctx, min(d.patience, confirmTime), func() error {
 		s, err := d.surveyPatiently(ctx)
@@ -278,8 +280,8 @@ func (d *driver) unlistedPlacement(ctx context.Context, group afloat.GroupID) (p
 	return p, err
 }
 
-// moveUnlisted changes the members of an unlisted group, like [driver.moveBatch], but records no placement in the fleet
-// directory.
+// moveUnlisted changes the members of a group that the fleet directory does not list. It works like [driver.moveBatch],
+// but records no placement.
 func (d *driver) moveUnlisted(ctx context.Context, from, to Placement) error {
 	way := newHeadway()
 	for _, step := range []func(context.Context, Placement, afloat.GroupStatus) error{

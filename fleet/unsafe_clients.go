@@ -8,10 +8,10 @@ import (
 
 // UnsafeClient is a client of the application that has recently sent a write which it might send twice.
 type UnsafeClient struct {
-	// Machine is where it runs, and Library what it has called itself, if anything.
+	// Machine is where the client runs, and Library what it has called itself, if anything.
 	Machine string `json:"machine"`
 	Library string `json:"library"`
-	// Last is when it last sent one.
+	// Last is when the client last sent a write that might be applied twice.
 	Last time.Time `json:"last"`
 }
 

@@ -30,7 +30,7 @@ func (d *Directory) holders() map[afloat.HostID]bool {
 }
 
 // vacant returns the hosts that do not answer, and that neither the fleet directory nor any leader has as a member of a
-// group. The survey (the hosts' collected reports) must have asked every host.
+// group. Every host must have been asked for its report.
 func (s *survey) vacant() []afloat.HostID {
 	if len(s.down) == 0 || !s.dir.founded() {
 		return nil
@@ -42,10 +42,12 @@ func (s *survey) vacant() []afloat.HostID {
 	return slices.DeleteFunc(s.dir.hostIDs(), func(id afloat.HostID) bool { return s.down[id] == nil || holders[id] })
 }
 
-// present returns the fleet's hosts except the vacant ones. A rollout must take all of these to its goal.
+// present returns the fleet's hosts except those that are down and hold no replica. A rollout must take all of these to
+// its goal.
 func (s *survey) present() []afloat.HostID { return except(s.dir.hostIDs(), s.vacant()...) }
 
-// problemsForRollouts returns the problems that the fleet would have without its vacant hosts.
+// problemsForRollouts returns the problems that the fleet would have without the hosts that are down and hold no
+// replica.
 func (s *survey) problemsForRollouts() []string {
 	vacant, rest := s.vacant(), *s
 	rest.dir, rest.down = new(*s.dir), maps.Clone(s.down)
@@ -54,9 +56,9 @@ func (s *survey) problemsForRollouts() []string {
 	return rest.problems(rest.summary())
 }
 
-// hastyWithVacant returns a function that gives a survey's timeout for each host. A machine without power never
-// replies, and a command surveys the fleet many times. So a host that missed the last survey (the hosts' collected
-// reports), and holds no replica, gets only the short timeout that status uses. dir may be nil.
+// hastyWithVacant returns a function that gives the timeout for each host's report. A machine without power never
+// replies, and a command polls the fleet many times. So a host that missed the last poll, and holds no replica, gets
+// only the short timeout that status uses. dir may be nil.
 func (c *Client) hastyWithVacant(dir *Directory, timeout time.Duration) func(afloat.HostID) time.Duration {
 	holders := sync.OnceValue(dir.holders)
 	return func(id afloat.HostID) time.Duration {

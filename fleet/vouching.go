@@ -19,9 +19,9 @@ func (a *Agent) vouch(ctx context.Context, o order) error {
 // To vouch for a host is to declare that its disk is current. Doing so wrongly can lose writes, so status advises it
 // only if it knows of no evidence against it, and of no safer way.
 
-// lacksOnlyProof returns a group's unproven voters, if the group lacks a quorum now, but would have one if their disks
-// were known to be current. Such a group may still have a leader, which is kept in office by a voter that answers but
-// writes nothing to its disk.
+// lacksOnlyProof returns a group's voters whose disks might be old (unproven), if the group lacks a quorum now, but
+// would have one if their disks were known to be current. Such a group may still have a leader, which is kept in office
+// by a voter that answers but writes nothing to its disk.
 func (s *survey) lacksOnlyProof(p Placement) []afloat.HostID {
 	lead := s.leads[p.Group]
 	view := cmp.Or(lead, s.anyView(p))
@@ -48,8 +48,8 @@ func (s *survey) lacksOnlyProof(p Placement) []afloat.HostID {
 	return unproven
 }
 
-// wantsVouching returns the hosts to vouch for so that a group regains its quorum. It is like lacksOnlyProof, but
-// returns nil if one of them is suspect.
+// wantsVouching returns the hosts whose disks an operator should declare current (vouch for), so that a group regains
+// its quorum. It returns nil if there is reason to think that one of those disks was restored.
 func (s *survey) wantsVouching(p Placement) []afloat.HostID {
 	if unproven := s.lacksOnlyProof(p); !slices.ContainsFunc(unproven, s.isSuspect) {
 		return unproven
@@ -57,9 +57,9 @@ func (s *survey) wantsVouching(p Placement) []afloat.HostID {
 	return nil
 }
 
-// isSuspect reports whether a host is unproven in a group in which another disk is known to be an old copy. Disks are
-// often restored together, and only some of them are detected. Vouching applies to all of a host's groups, so it is not
-// advised for such a host.
+// isSuspect reports whether a host's disk is not known to be current in a group in which another disk is known to be an
+// old copy. Disks are often restored together, and only some of them are detected. Declaring a disk current (vouching)
+// applies to all of a host's groups, so it is not advised for such a host.
 func (s *survey) isSuspect(host afloat.HostID) bool {
 	isOld := func(id afloat.HostID) bool { return s.reports[id] != nil && s.reports[id].OldDisk }
 	return slices.ContainsFunc(s.reports[host].Adrift, func(r Replica) bool {
@@ -68,8 +68,8 @@ func (s *survey) isSuspect(host afloat.HostID) bool {
 	})
 }
 
-// suspicions returns one problem that names the groups for which vouching is not advised because a host is suspect, or
-// nil.
+// suspicions returns one problem that names the groups for which status does not advise declaring the disks current,
+// because one of them may have been restored, or nil.
 func (s *survey) suspicions() []string {
 	var groups []afloat.GroupID
 	for _, p := range s.dir.all() {
@@ -85,8 +85,9 @@ func (s *survey) suspicions() []string {
 		listed("group", groups), listed("host", s.oldDisks()))}
 }
 
-// toAcceptInstead returns the hosts on new, unaccepted stores, if accepting those would make vouching unnecessary. That
-// is so if the groups that lack proof have all of their voters, and wait only for answers from those hosts.
+// toAcceptInstead returns the hosts on new stores, if an operator's confirming those stores (`afloat host accept`)
+// would spare the riskier step of declaring other disks current (vouching). That is so if the groups whose disks are in
+// doubt have all of their voters, and wait only for answers from those hosts.
 func (s *survey) toAcceptInstead() []afloat.HostID {
 	if len(s.down) > 1 {
 		return nil
@@ -102,7 +103,7 @@ func (s *survey) toAcceptInstead() []afloat.HostID {
 }
 
 // vouchingAdvice gives the single command that restores the quorum of every group, including the fleet directory, that
-// lacks it only because of unproven disks.
+// lacks it only because some disks are not known to be current.
 func (s *survey) vouchingAdvice(sum GroupSummary) string {
 	if fresh := s.toAcceptInstead(); len(fresh) > 0 {
 		return "let the new stores answer, which needs no vouching: " + acceptAdvice(fresh)
@@ -112,8 +113,8 @@ func (s *survey) vouchingAdvice(sum GroupSummary) string {
 		listed("host", hosts), commaList(hosts), s.vouchingScope(sum))
 }
 
-// vouchingScope returns the --group flag that limits a vouch command to the groups that it would revive. It returns ""
-// if the hosts are unproven in no other group.
+// vouchingScope returns the --group flag that limits `afloat host vouch` to the groups that it would revive. It returns
+// "" if the hosts' disks are in doubt in no other group.
 func (s *survey) vouchingScope(sum GroupSummary) string {
 	groups := slices.Clone(sum.NeedVouching)
 	if len(s.wantsVouching(s.dir.Own)) > 0 {
@@ -138,8 +139,8 @@ func (s *survey) vouchingScope(sum GroupSummary) string {
 	return " --group " + commaList(groups)
 }
 
-// keepersNotices says how well the keepers have confirmed the disks that status advises vouching for. A keeper is a
-// host that remembers how far another host's store had come.
+// keepersNotices says how well other hosts have confirmed the disks that status advises declaring current. Those other
+// hosts, the keepers, remember how far each store had come.
 func (s *survey) keepersNotices(sum GroupSummary) []string {
 	if len(sum.VouchFor) == 0 {
 		return nil
@@ -156,8 +157,8 @@ func (s *survey) keepersNotices(sum GroupSummary) []string {
 		listed("host", sum.VouchFor), fewest, a.KeepersAnswered, a.Keepers)}
 }
 
-// vouchingCaveat explains why status advises vouching for a host whose replicas are stale in some groups. Each group
-// replaces a member's store independently, and some groups have not done so.
+// vouchingCaveat explains why status advises declaring a host's disk current although its replicas are out of date in
+// some groups. Each group replaces a member's store independently, and some groups have not done so.
 func (s *survey) vouchingCaveat(sum GroupSummary) string {
 	old := map[afloat.HostID]bool{}
 	for _, id := range sum.NeedVouching {

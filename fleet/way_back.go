@@ -20,10 +20,10 @@ type WayBack struct {
 	Needs []string `json:"needs,omitempty"`
 }
 
-// WayBackState is the state of the rollback path, for the host that is hardest to roll back.
+// WayBackState says whether a rollback is possible, judged by the host that is hardest to roll back.
 type WayBackState string
 
-// The states of the rollback path. [Status.Reversible] is true in the first three.
+// These states say how hard a rollback would be. [Status.Reversible] is true in the first three.
 const (
 	WayBackOpen     WayBackState = "open"     // every host is on its old backend, or writes to an attached mirror on it, and can be restarted
 	WayBackUnknown  WayBackState = "unknown"  // no obstacle is known, but a rollback needs a link that has not recently passed a test
@@ -97,8 +97,8 @@ func hindranceOf(st *afloat.StorageStatus, old string) hindrance {
 }
 
 // hindranceOn returns the obstacle to rolling a host back to the backend old. A host that already serves from old may
-// still keep a mirror from an earlier rollout that was never committed. That mirror is then checked instead, since a
-// full rollback would continue to it.
+// still keep a second backend (a mirror) from an earlier rollout that was never committed. That mirror is then checked
+// instead, since a full rollback would continue to it.
 func (d *Directory) hindranceOn(r *Report, old string) hindrance {
 	st, settled := &r.Storage, firstBackend
 	if d.Commit != nil {
@@ -167,7 +167,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 				hosts[what] = append(hosts[what], id)
 			}
 		}
-		// An unaccepted store says nothing about the state of the real store on the host's volume.
+		// A store that no operator has confirmed says nothing about the state of the real store on the host's volume.
 		note(r.Directory > 0 && errors.Is(back.standIn(s.dir, r), errStandIn), hostStandsIn)
 		if r.runs(start) && r.Storage.Authority == start.Backend {
 			continue
@@ -213,7 +213,8 @@ func (s *survey) awaitsAiling(host afloat.HostID, p Placement) bool {
 	return !s.givenUp(host, p.Group) && slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return s.ailing[replicaID{id, p.Group}] })
 }
 
-// keepsOnlyForExport reports whether a host has stale replicas, and keeps a backend that may have more of them, but that no rollback can bring back.
+// keepsOnlyForExport reports whether a host has out-of-date replicas, and keeps the files of a former backend that may
+// have more of their data, but that no rollback can bring back.
 func (r *Report) keepsOnlyForExport() bool {
 	kept := r.Storage.Kept
 	return len(kept) > 0 && kept[len(kept)-1].Stale && r.Replicas.Stale > 0
@@ -230,8 +231,8 @@ func (s *survey) newerCopies() []string {
 		"stop those hosts, and save it with `afloat store export --kept`. It is newer only if the volume of the host's store was put back or came late", listed("host", hosts))}
 }
 
-// takenUpStale returns the hosts that have stale replicas after an offline rollback, and still keep the former
-// authority from which those replicas could be restored. It also returns that backend's name.
+// takenUpStale returns the hosts that have out-of-date replicas after `afloat store rollback`, and still keep the
+// former primary backend from which those replicas could be restored. It also returns that backend's name.
 func (s *survey) takenUpStale() (hosts []afloat.HostID, backend string) {
 	for _, id := range sortedKeys(s.reports) {
 		if r := s.reports[id]; len(r.Storage.Kept) > 0 && r.Replicas.Stale > 0 && !r.keepsOnlyForExport() {

@@ -65,7 +65,8 @@ func (m *moment) Set(text string) (err error) {
 	return errors.New("give a date, a time and a zone, such as 2027-01-08T14:03:00Z or 2027-01-08T15:03:00+01:00")
 }
 
-// cutFlags adds --at and --cut, and returns a function that finds the cut which they name, or else the last cut.
+// cutFlags adds --at and --cut, and returns a function that finds the archive's restore point (cut) which they name, or
+// else the last one.
 func cutFlags(cmd *cobra.Command) func(context.Context, timeline.Store) (*timeline.Cut, error) {
 	var at moment
 	cmd.Flags().Var(&at, "at", "take an archive's last cut before this `time`, such as 2027-01-08T14:03:00Z (default: its last)")
@@ -98,7 +99,8 @@ func refuseCutFlags(cmd *cobra.Command, location string) error {
 	return nil
 }
 
-// copyOf downloads a cut into a new temporary folder. The caller must call remove, which is never nil.
+// copyOf downloads an archive's restore point into a new temporary folder. The caller must call remove, which is never
+// nil.
 func (r archiveReader) copyOf(ctx context.Context, cut *timeline.Cut) (local *timeline.Copy, scratch string, remove func(), err error) {
 	draft, err := disk.NewDraft(os.TempDir(), "afloat-archive-")
 	if err != nil {

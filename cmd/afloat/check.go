@@ -76,7 +76,8 @@ func newStartChecker(supervisor *fleet.Supervisor) *startChecker {
 	return c
 }
 
-// check implements [fleet.Options.Check].
+// check returns an error if the program of a release could not start with this host's arguments and files. It
+// implements [fleet.Options.Check].
 func (c *startChecker) check(ctx context.Context, release string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

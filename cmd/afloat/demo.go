@@ -199,7 +199,7 @@ func (d *demo) story(ctx context.Context) error {
 // These are the supervisors' names for the programs with planted faults.
 const faultyProgram, faultyAtLevel = "faulty", "faulty-level"
 
-// catchFaultyBuild rolls out a build that must halt at its canary, and rolls it back.
+// catchFaultyBuild rolls out a build that must halt at the first upgraded host (the canary), and rolls it back.
 func (d *demo) catchFaultyBuild(ctx context.Context, r fleet.Rollout) error {
 	r.To = fleet.Goal{Release: faultyProgram}
 	err := d.cluster.Fleet().Forward(ctx, r)
@@ -214,8 +214,8 @@ func (d *demo) catchFaultyBuild(ctx context.Context, r fleet.Rollout) error {
 	return nil
 }
 
-// catchFaultyLevel rolls out a build whose bug is only active at the next level. Its canary passes, a rehearsal catches
-// the bug, and the build is rolled back.
+// catchFaultyLevel rolls out a build whose bug is only active at the next feature level. The first upgraded host
+// passes, a trial of that level on copies of live groups catches the bug, and the build is rolled back.
 func (d *demo) catchFaultyLevel(ctx context.Context, r fleet.Rollout) error {
 	operator := d.cluster.Fleet()
 	r.To, r.Soak = fleet.Goal{Release: faultyAtLevel}, 0
@@ -272,7 +272,7 @@ func (d *demo) killAndRevive(ctx context.Context, id afloat.HostID) error {
 	return d.cluster.AwaitCaughtUp(ctx, id)
 }
 
-// tryMSet moves money between two accounts in one step, which needs level 2.
+// tryMSet moves money between two accounts in one step, which needs feature level 2.
 func (d *demo) tryMSet(ctx context.Context, committed bool) error {
 	const from, to = "{demo}alice", "{demo}bob"
 	err := d.client.MSet(ctx, map[string][]byte{from: []byte("70"), to: []byte("30")})

@@ -96,7 +96,7 @@ func openBackup(path string, key func() (archive.Opener, error)) (*archive.Backu
 }
 
 // restoreFlags adds the flags that name the source of a restore. It returns a function that opens that backup, or
-// builds a backup from an archive's cut. The caller must call remove, which is never nil.
+// builds a backup from an archive's restore point. The caller must call remove, which is never nil.
 func restoreFlags(cmd *cobra.Command) func(context.Context) (saved *archive.Backup, remove func(), err error) {
 	from, key, findCut := fromFlag(cmd, ", or an archive's folder or URL"), keyFlag(cmd), cutFlags(cmd)
 	open := readerFlags(cmd, key)

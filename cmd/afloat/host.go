@@ -129,9 +129,9 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.Var((*byteSize)(&s.config.Budget.MinBytesPerSecond), "pacing-floor", "bytes a second that they get even so, which bounds a migration's time (default: 8MiB)")
 	f.DurationVar(&s.config.ScrubInterval, "scrub-interval", 24*time.Hour, "how often all that is stored is read back, to find damage early; negative for never")
 	f.BoolVar(&s.config.PreferLeading, "prefer-leading", false, "keep and draw leaderships however far this host is from their quorums")
-	// --trust-disk saves waiting for every voter, or for an operator to vouch, after reboots; that was not measured. It
-	// is off by default because an old disk can then lose writes. Use it for disks that can never be restored, copied
-	// or mounted wrongly. See journal/design/old-and-empty-disks.md.
+	// --trust-disk saves waiting for every voter, or for an operator to declare the disks current, after reboots; that
+	// was not measured. It is off by default because an old disk can then lose writes. Use it for disks that can never
+	// be restored, copied or mounted wrongly. See journal/design/old-and-empty-disks.md.
 	f.BoolVar(&s.config.TrustDisk, "trust-disk", false, "believe the disk after a reboot, as plain Raft does; an old disk can then lose writes")
 	f.DurationVar(&s.config.ElectionTimeout, "election-timeout", time.Second, "how long a silent leader is waited for; two hosts that differ go by the longer")
 	f.DurationVar(&s.drainTimeout, "drain-timeout", 15*time.Second, "how long a stop waits for followers to take over")

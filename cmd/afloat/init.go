@@ -76,8 +76,8 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 	})
 }
 
-// commitFounding commits a new cluster to its release. It only prints a failure, since the cluster serves without the
-// commit, and running init again would not retry it.
+// commitFounding makes a new cluster's release final, as `rollout commit` does. It only prints a failure, since the
+// cluster serves without the commit, and running init again would not retry it.
 func (op operator) commitFounding(ctx context.Context) error {
 	switch committed, err := op.CommitFounding(ctx); {
 	case err != nil:

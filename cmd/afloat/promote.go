@@ -13,11 +13,12 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 )
 
-// This file has the command that puts a standby into service. Fencing the archive cannot be undone, so every check that
-// may refuse the promotion comes first.
+// This file has the command that puts a standby, which is a continuously restored copy of an archive, into service.
+// Fencing the archive, so that the old fleet can add nothing to it, cannot be undone, so every check that may refuse
+// the promotion comes first.
 
-// archiveWait is the timeout for finding the archive's last cut. It applies only if the standby's folder already has a
-// cut that could be promoted instead.
+// archiveWait is the timeout for finding the archive's last restore point. It applies only if the standby's folder
+// already has one that could be promoted instead.
 const archiveWait = 15 * time.Second
 
 func promoteCommand() *cobra.Command {
@@ -58,13 +59,13 @@ off, run it again. For a drill, use ` + "`afloat restore`" + `, which fences not
 	})
 }
 
-// promotion is one run of the command.
+// promotion is one run of the command that puts a standby into service.
 type promotion struct {
 	operator
 	archiveReader
 	local        *timeline.Copy
 	yes, noFence bool
-	// number is the number of the cut to promote, or 0 for the archive's last cut.
+	// number is the number of the restore point (cut) to put into service, or 0 for the archive's last one.
 	number uint64
 }
 
@@ -103,7 +104,8 @@ func (p *promotion) run(ctx context.Context) error {
 	return p.conclude(p.Restore(ctx, saved, p.printCopying("restored")), outcome)
 }
 
-// prepare builds a backup from the cut, checks that the hosts would accept it, and asks the operator to confirm.
+// prepare builds a backup from the chosen restore point, checks that the hosts would accept it, and asks the operator
+// to confirm.
 func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	if p.local.Cut != nil && p.number == 0 && p.hostsHaveBegun(ctx) {
 		p.number = p.local.Cut.Number
@@ -137,8 +139,8 @@ func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	return saved, p.confirm(ctx, question)
 }
 
-// hostsHaveBegun reports whether an earlier run has already bootstrapped the cluster from the folder's cut. Only that
-// cut can then be promoted.
+// hostsHaveBegun reports whether an earlier run has already bootstrapped the cluster from the restore point in the
+// standby's folder. Only that restore point can then be promoted.
 func (p *promotion) hostsHaveBegun(ctx context.Context) bool {
 	outline, err := p.local.Outline()
 	if err != nil {
@@ -148,8 +150,8 @@ func (p *promotion) hostsHaveBegun(ctx context.Context) bool {
 	return err == nil && plan.Begun
 }
 
-// catchUp updates the folder to the cut to promote. If reading the archive fails, the error says how to promote the cut
-// that the folder already has.
+// catchUp updates the standby's folder to the restore point that is to be promoted. If reading the archive fails, the
+// error says how to promote the restore point that the folder already has.
 func (p *promotion) catchUp(ctx context.Context) error {
 	had := p.local.Cut
 	if p.noFence || had != nil && had.Number == p.number {
@@ -180,7 +182,8 @@ func (p *promotion) wantedCut(ctx context.Context) (*timeline.Cut, error) {
 	return timeline.Newest(ctx, p.store, p.local.Cut)
 }
 
-// fence fences the archive and builds the backup again, since the old fleet may have added cuts after prepare.
+// fence keeps the old fleet from adding to the archive. It then builds the backup again, since that fleet may have
+// added restore points after prepare.
 func (p *promotion) fence(ctx context.Context) (*archive.Backup, error) {
 	if err := timeline.Fence(ctx, p.store, p.local.Cut); err != nil {
 		return nil, fmt.Errorf("fence the archive: %w\nRun this again, or pass --no-fence to promote %s without a fence", err, withAge(p.local.Cut))

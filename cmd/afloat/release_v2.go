@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat/backend/pebble"
 )
 
-// serviceLevel is the highest level of the reference service that this release applies.
+// serviceLevel is the highest feature level of the reference service that this release applies.
 const serviceLevel = 5
 
 // thisRelease returns the new release. The flat backend comes first, so that until the fleet commits, even a newly

@@ -49,8 +49,8 @@ them go on without what is lost. If that is too much, restore the fleet instead.
 	})
 }
 
-// printClosures prints and returns what a forced recovery has closed in each of groups. It leaves out the groups in
-// which nothing is closed.
+// printClosures prints and returns the slots and messages that a forced recovery has put on hold in each of groups. It
+// leaves out the groups in which there are none.
 func (op operator) printClosures(ctx context.Context, groups []afloat.GroupID) (map[afloat.GroupID]string, error) {
 	closures := map[afloat.GroupID]string{}
 	for _, group := range groups {

@@ -67,9 +67,9 @@ So has a continuous archive, with the real log from its snapshots up to some cut
 // replayedBytes is how much of each group's log in an archive is replayed. The programs hold all of that in memory.
 const replayedBytes = 4 << 20
 
-// replayFlags adds the flags for keys and cuts, and returns a function that gives the path of an unencrypted backup.
-// For an archive's cut or an encrypted backup, the function writes one to a temporary folder. The caller must call
-// remove, which is never nil.
+// replayFlags adds the flags for decryption keys and restore points, and returns a function that gives the path of an
+// unencrypted backup. For an archive's restore point or an encrypted backup, the function writes one to a temporary
+// folder. The caller must call remove, which is never nil.
 func replayFlags(cmd *cobra.Command) func(ctx context.Context, location string) (path string, remove func(), err error) {
 	key, findCut := keyFlag(cmd), cutFlags(cmd)
 	return func(ctx context.Context, location string) (string, func(), error) {

@@ -97,25 +97,25 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	dryRun := f.Bool("dry-run", false, "print the plan, change nothing, and fail if it is blocked")
 	yes := f.Bool("yes", false, "do not ask; only commit does")
 	if s.inPlace {
-		// See fleet.Rollout.Afresh for what --afresh gains, why it is off and when to use it, and
-		// journal/design/repair.md.
+		// --afresh makes an unfinished rolling restart start over. fleet.Rollout.Afresh says why it is off and when to
+		// use it. See journal/design/repair.md.
 		f.BoolVar(&r.Afresh, "afresh", false, "also restart the hosts that an unfinished restart has done")
 	} else {
 		s.declareEnds(f, &r)
 	}
 	if !s.inPlace && !s.final {
-		// See fleet.Rollout.NoCompare for what --no-compare gains, why it is off and when to use it, and
-		// journal/design/probation.md.
+		// --no-compare skips comparing the new build's replicas with the old build's. fleet.Rollout.NoCompare says what
+		// that gains, why it is off and when to use it. See journal/design/probation.md.
 		f.BoolVar(&r.NoCompare, "no-compare", false, "do not compare the new build with the old one, in what it computes or how well it serves")
 	}
 	if s.final {
-		// See fleet.Rollout.NoRehearsal for what --no-rehearsal gains, why it is off and when to use it, and
-		// journal/design/rehearsal.md.
+		// --no-rehearsal skips trying a new feature level on copies of live groups. fleet.Rollout.NoRehearsal says what
+		// that gains, why it is off and when to use it. See journal/design/rehearsal.md.
 		f.BoolVar(&r.NoRehearsal, "no-rehearsal", false, "raise an application's level without trying it on forks first")
 	}
 	if s.begins {
-		// See fleet.Rollout.AutoBack for what --auto-back gains, why it is off and when to use it, and
-		// journal/design/probation.md.
+		// --auto-back rolls a faulty build back without an operator. fleet.Rollout.AutoBack says what that gains, why
+		// it is off and when to use it. See journal/design/probation.md.
 		f.BoolVar(&r.AutoBack, "auto-back", false, "go back at once if the new build computes something else, or serves much worse")
 	}
 	if s.begins || s.inPlace {
@@ -123,8 +123,8 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	}
 	f.IntVar(&r.Limit, "limit", 16, "work on at most this many `hosts` at once")
 	f.Duration("patience", 30*time.Second, "halt once a host has been down, or a group unwell, for this long")
-	// See fleet.Rollout.ForgetCommands for what --forget-commands gains, why it is off and when to use it, and
-	// journal/design/rollout.md.
+	// --forget-commands declares that no earlier controller's restart command can still stop a host.
+	// fleet.Rollout.ForgetCommands says why it is off and when to use it. See journal/design/rollout.md.
 	f.BoolVar(&r.ForgetCommands, "forget-commands", false, "declare that no restart command of an earlier driver can still act")
 	if !s.final {
 		f.Var((*hostList)(&r.Hosts), "hosts", "work on these `hosts` only, one at a time and in this order")

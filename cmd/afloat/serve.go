@@ -59,8 +59,8 @@ func awaitFolder(ctx context.Context, dir string) bool {
 // serve runs a host until ctx ends, a rollout restarts it, or it fails.
 func serve(ctx context.Context, s hostSettings) error {
 	defer outlastSignals()()
-	// Stopping has two stages. Canceling ctx ends the serving and starts the drain, and canceling patience cuts the
-	// drain short.
+	// Stopping has two stages. Canceling ctx ends the serving and starts moving the leaderships away, and canceling the
+	// context patience cuts that short.
 	patience, hurry := signal.NotifyContext(context.WithoutCancel(ctx), local.StopAtOnce)
 	defer hurry()
 	ctx, stop := context.WithCancel(ctx)

@@ -16,7 +16,7 @@ import (
 
 // This file has the command that keeps a standby's folder up to date.
 
-// standbyPoll is how often a standby looks for the next cut.
+// standbyPoll is how often a standby looks for the archive's next restore point.
 const standbyPoll = 500 * time.Millisecond
 
 func standbyDirFlag(cmd *cobra.Command) *string {
@@ -131,7 +131,7 @@ func forgetIfDamaged(cmd *cobra.Command, local *timeline.Copy) {
 	}
 }
 
-// next waits for cuts later than after, and returns the last of them that can be restored.
+// next waits for the archive's restore points later than after, and returns the last of them that can be restored.
 func (s *standby) next(ctx context.Context, after *timeline.Cut) (found *timeline.Cut, _ error) {
 	for number, waited := after.Number+1, time.Now(); ; {
 		switch cut, err := timeline.ReadCut(ctx, s.store, number); {
