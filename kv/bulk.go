@@ -57,8 +57,8 @@ func (s *Server) replyDigest() []byte {
 	return s.replyNoTopology()
 }
 
-// groupNews is one group's part of the reply to CLUSTER LEADERS. Position is the group's position in [Topology.Groups],
-// and Index can serve as the After of a request id.
+// groupNews is one group's part of the reply to CLUSTER LEADERS. Position is the group's position in [Topology.Groups].
+// Index is a committed log index, which a new write can use as [afloat.RequestID].After.
 type groupNews struct {
 	Position int           `json:"position"`
 	Leader   afloat.HostID `json:"leader"`
@@ -85,9 +85,9 @@ func (s *Server) replyLeaders() []byte {
 	return resp.Bulk(text)
 }
 
-// askAround sends CLUSTER LEADERS to a group's host when the group is first used, unless an earlier reply has already
-// covered the group. Nothing waits for the reply. A write that comes before it reads its group's index by itself, as it
-// also does if the host runs version 0.0.6 and does not know the command.
+// askAround asks a host for the leaders and log indexes of all of its groups (CLUSTER LEADERS), when one of those
+// groups is first used and no earlier reply has covered it. Nothing waits for the reply. A write that comes before it
+// fetches its group's index by itself, as it also does if the host runs version 0.0.6 and does not know the command.
 func (c *Client) askAround(r *groupRoute) {
 	if r.askedAbout.Load() || r.askedAbout.Swap(true) {
 		return

@@ -20,8 +20,9 @@ import (
 // it.
 const probeBatchesEvery = 2 * time.Second
 
-// probeMSet checks that a group's feature level allows MSET, and then starts the flight. The probe's request id has an
-// After that no group reaches, so the probe never runs. It gets FEATURE if the level is too low, and ERR otherwise.
+// probeMSet checks that a group's application level allows MSET, and then sends the client's request f. It checks with
+// a write whose request id names a log index that no group reaches, so that the write never runs. The reply is FEATURE
+// if the level is too low, and ERR otherwise.
 func (d doorBackend) probeMSet(f *front.Flight, group *groupRoute) {
 	r := &relay{client: d.client, flight: f}
 	near := readIn(f.Slot, indexPrefix)

@@ -15,23 +15,23 @@ import (
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
-// taggedTurn is how long an overload may hold back a tagged command before it is refused. It is short because the
-// client of a tagged command retries by itself. Any other command may be held back for half of the time until its
-// deadline. If it were sent later, it might not be answered in time, and its outcome would be unknown.
+// taggedTurn is how long an overload may hold back a command from the Go client, which has the prefix TAG, before it is
+// refused. It is short because that client retries by itself. Any other command may be held back for half of the time
+// until its deadline. If it were sent later, it might not be answered in time, and its outcome would be unknown.
 const taggedTurn = time.Second
 
 // doorBackend runs a proxy's commands through its one Client. A group remembers only a limited number of clients, so
 // all of the proxy's connections share that Client's id.
 type doorBackend struct{ *Door }
 
-// relay is the state of one [front.Flight] while the Client runs it.
+// relay is the state of one request ([front.Flight]) while the proxy's Client forwards it to the hosts.
 type relay struct {
 	client *Client
 	flight *front.Flight
 	heard  dispatch.Answer[Reply] // the last
 }
 
-// Err implements [dispatch.Lifetime]. It ends the retries at the flight's deadline.
+// Err implements [dispatch.Lifetime]. It ends the retries at the request's deadline.
 func (r *relay) Err() error {
 	if time.Until(r.flight.Deadline) <= 0 {
 		return context.DeadlineExceeded

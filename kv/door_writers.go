@@ -14,9 +14,9 @@ import (
 
 const reportWritersEvery = 5 * time.Second
 
-// reportUnmarkedWriters tells the hosts which of this proxy's clients send unmarked writes, so that the fleet's status
-// can list them. It is for a proxy that runs outside any host, and runs until that is shut down. Nothing depends on
-// these reports, so each goes to one host at random, and is not retried.
+// reportUnmarkedWriters tells the hosts which of this proxy's clients send writes that they might resend, so that the
+// fleet's status can list them. It is for a proxy that runs outside any host, and runs until the proxy is shut down.
+// Nothing depends on these reports, so each goes to one host at random, and is not retried.
 func (d *Door) reportUnmarkedWriters() {
 	hostname, _ := os.Hostname() // Without it, the address has to do.
 	for {

@@ -12,8 +12,8 @@ import (
 // rules are the names of the writes that a client can send.
 var rules = []string{"SET", "DEL", "INCRBY", "MSET"}
 
-// explain applies a command, and describes it and its result for a rehearsal or a replay. It does not describe a step
-// of a move, since replicas need not agree on its result.
+// explain applies a command, and describes it and its result, so that the results of two builds or application levels
+// can be compared. It does not describe a step of a slot move, since replicas need not agree on that result.
 func explain(sm afloat.StateMachine, c *afloat.Command, n statemachine.Narrator) error {
 	op, args := command.Split(c.Data, nil)
 	if len(args) == 0 || c.Requests != nil {

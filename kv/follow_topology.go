@@ -95,7 +95,7 @@ func (c *Client) ask(l *link, op *Op, patience time.Duration) answer {
 	return answer{Lost: errSilent}
 }
 
-// connectedLinks returns the links that need no dialling, and are not suspect.
+// connectedLinks returns the links to the hosts that need no dialling, and are not suspected of being down.
 func (c *Client) connectedLinks() []*link {
 	c.mu.Lock()
 	links := slices.Collect(maps.Values(c.links))

@@ -48,8 +48,8 @@ const (
 // Kind returns the state machine, for a release that supports application levels up to level. For slots that move, use [Mover.Kind].
 func Kind(level uint16) afloat.Kind { return kind(level, nil) }
 
-// hooks are the methods through which the kind's Screen and Close reach a machine, including one with a planted fault
-// (planted.go). A machine that a program has wrapped lacks them, and so refuses every step of a move.
+// hooks are the methods that [afloat.Kind].Screen and Close call on a machine, including on one that test builds have
+// made faulty (planted.go). A machine that a program has wrapped lacks them, and so refuses every step of a slot move.
 type hooks interface {
 	screen(entry []byte) statemachine.Screening
 	close()
@@ -155,7 +155,7 @@ func (m *machine) apply(cmd afloat.Command) []byte {
 	case op == command.IncrBy && n == 2:
 		return m.incrBy(args[0], args[1])
 	case op == command.MSet && cmd.Level < LevelMSet:
-		// The group's feature level decides, not this release's, so that all replicas agree.
+		// The application level in the group's log decides, and not this release's highest, so that all replicas agree.
 		return replyFeature
 	case op == command.MSet && n%2 == 0:
 		return m.setAll(args)

@@ -12,14 +12,14 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// This file lets package move transfer the machine's hash slots between groups. A slot's keys move one by one, as rows,
-// and the group's table of request ids is sent along with them (the baggage). A group that has taken part in no move
-// does not know which slots are its own, and serves any key. That is safe because no server sends it another group's
-// keys.
+// This file lets package move transfer the machine's hash slots between groups. A slot's keys move one by one, and the
+// group's table of request ids follows them, so that a retry is still recognised. A group that has taken part in no
+// move does not know which slots are its own, and serves any key. That is safe because no server sends it another
+// group's keys.
 
-// The table is sorted by key and not by slot, so a scan or a sweep must look at all keys. One call looks at no more
-// than walkKeys, and one sweep deletes no more than sweepKeys. These limits affect the result of applying an entry, so
-// every build must use the same values.
+// The table is sorted by key and not by slot, so copying or deleting a slot's keys must look at all keys. One call
+// looks at no more than walkKeys, and deletes no more than sweepKeys. These limits affect the result of applying an
+// entry, so every build must use the same values.
 const walkKeys, sweepKeys = 16384, 2048
 
 // replyMoving begins the result of a command for a slot that the group does not serve. The group's encoded [move.State]
@@ -33,8 +33,8 @@ type moving struct {
 	replica *move.Replica
 	serving []route.Range
 	refusal []byte
-	// base is the [afloat.Command].Base of the group's last command: the offset between its log indexes and the After
-	// of request ids.
+	// base is the [afloat.Command].Base of the group's last command. Clients add it to the group's log indexes when
+	// they make request ids ([afloat.RequestID].After).
 	base uint64
 	// requests is the group's table of request ids. It is set only while a step of a move is applied.
 	requests statemachine.Requests

@@ -58,8 +58,8 @@ func (m *Mover) Kind(level uint16) afloat.Kind { return kind(level, m) }
 // SetLeads records whether this host leads a group. Use it as [afloat.Events.Leads]. It does not block.
 func (m *Mover) SetLeads(group afloat.GroupID, leads bool) { m.mover.SetLeads(group, leads) }
 
-// Closures returns the value for [fleet.Options].Closures, through which operators see and reopen the slots that a
-// forced recovery has closed.
+// Closures returns the value for [fleet.Options].Closures. Through it, operators see and reopen the slots that a group
+// has stopped serving because a forced recovery may have lost their keys.
 func (m *Mover) Closures() fleet.Closures { return m.mover }
 
 // Run adds the endpoints of moves to the host's admin port, and works until ctx ends.
@@ -72,9 +72,10 @@ func (m *Mover) Run(ctx context.Context, agent *fleet.Agent) {
 	gossiping.Wait()
 }
 
-// doubt returns the state of moves for a group's snapshot in a forced recovery. That is [move.Doubt], unless the fleet
-// has never grown. No slot has moved in such a fleet, so the group need not wait for any other. The host's copy of the
-// directory is current, because it has just read the directory to check the order for the recovery.
+// doubt returns the state of moves for a group's snapshot in a forced recovery. Normally that makes the group ask all
+// others which slots are its own before it serves ([move.Doubt]). But if no group was ever added to the fleet, no slot
+// has moved, and the group need not wait. The host's copy of the fleet's directory is current, because the host has
+// just read it to check the operator's order for the recovery.
 func (m *Mover) doubt(moves []byte) []byte {
 	var dir *fleet.Directory
 	if agent := m.agent.Load(); agent != nil {
@@ -110,7 +111,8 @@ func (m *Mover) report(group afloat.GroupID, r *move.Replica, base uint64) {
 	m.mover.Report(r)
 }
 
-// after turns a group's log index into the After of a request id, by adding the group's base.
+// after turns a group's log index into the value for [afloat.RequestID].After. It adds the group's offset, which is not
+// 0 once request ids have moved in from another group.
 func (m *Mover) after(group afloat.GroupID, index uint64) uint64 {
 	if base, found := m.bases.Load(group); found && index != 0 {
 		return index + base.(uint64) //nolint:forcetypeassert // nothing else is stored
@@ -215,7 +217,8 @@ func (g movingGroups) Step(ctx context.Context, group afloat.GroupID, req afloat
 	return g.Write(ctx, group, req)
 }
 
-// grownGroups refuses to begin a move in a fleet that has only its initial groups. [Mover.doubt] relies on that.
+// grownGroups refuses to begin a move in a fleet that has only its initial groups. So after a forced recovery,
+// [Mover.doubt] can assume that no slot has moved in such a fleet.
 type grownGroups struct{ movingGroups }
 
 func (g grownGroups) Step(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {

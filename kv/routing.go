@@ -15,8 +15,8 @@ import (
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
-// Package dispatch follows the leaders, numbers the writes and retries them. This file implements its Protocol: it says
-// where the groups are, and what kv's replies mean.
+// Package dispatch follows the leaders, gives writes request ids and retries them. This file implements its Protocol:
+// it says where the groups are, and what kv's replies mean.
 
 type (
 	request   = dispatch.Request[Op, Reply]

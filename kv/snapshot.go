@@ -15,8 +15,8 @@ import (
 // A snapshot begins with snapshotMagic. Each key follows, in order, as the byte 1, the key and the value, each with its
 // length. The byte 0 ends it. Equal states give equal bytes.
 //
-// In a group that has taken part in a move, the last byte is 3 instead, and is followed by the group's encoded
-// [move.State] and the base of its request ids.
+// In a group that has taken part in a slot move, the last byte is 3 instead. It is followed by the group's encoded
+// [move.State], and by the offset that request ids add to its log indexes ([afloat.Command].Base).
 const snapshotMagic = "afloat kv 1\n"
 
 var errBadSnapshot = errors.New("it is damaged, or of an unknown format")

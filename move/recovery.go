@@ -31,9 +31,10 @@ import (
 // Whenever a group learns only from other groups that slots have moved to it, it lacks the entries that brought their
 // rows. So it closes those slots: see closed.go.
 
-// Doubt returns an encoded state that is marked as [State.InDoubt]. A machine must store it in place of
-// [Replica.Encoded] in a snapshot that is [afloat.Point.Recovering]. founded is the number of groups that the service
-// was bootstrapped with, or 0 if the machine does not know.
+// Doubt returns an encoded state in which the group serves no slot until it has asked the other groups which slots are
+// its own ([State.InDoubt]). A machine must store it in place of [Replica.Encoded] in the snapshot of a forced recovery
+// ([afloat.Point.Recovering]). founded is the number of groups that the service was bootstrapped with, or 0 if the
+// machine does not know.
 func Doubt(encoded []byte, founded int) []byte {
 	s, _ := Decode(encoded) // Open has read it already.
 	s.InDoubt, s.Founded, s.Recovery = true, max(s.Founded, founded), rand.Uint64()
@@ -84,8 +85,9 @@ func (s *State) orphans(self afloat.GroupID, known route.Moves) []route.Range {
 	return slots
 }
 
-// adopt takes the step of that name, in a group that is not in doubt. The group comes to own its orphans, and keeps
-// them closed.
+// adopt makes the group the owner of slots that have moved to it, but whose move it lost in a forced recovery. It lacks
+// their rows, so it does not serve them until an operator reopens them. The group must already know its other slots
+// (not [State.InDoubt]).
 func (s *State) adopt(self afloat.GroupID, e *entry) verdict {
 	slots := s.orphans(self, e.Moves)
 	if s.In.From != 0 && route.Touched(slots, s.In.Slots) { // That attempt is of a lost history, since its giver does not have the slots.
@@ -98,8 +100,9 @@ func (s *State) adopt(self afloat.GroupID, e *entry) verdict {
 	return taken
 }
 
-// settle takes the step that ends the doubt. The group gives up the slots that have moved elsewhere. It takes the slots
-// that have moved to it, and closes them unless it has a complete copy.
+// settle applies the entry that tells a group, after a forced recovery, which slots are its own. The group gives up the
+// slots that have moved elsewhere, and takes those that have moved to it. Unless it has a complete copy of the latter,
+// it does not serve them until an operator reopens them.
 func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 	switch {
 	case !s.InDoubt:
@@ -123,7 +126,7 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 		s.Out.Phase = Undone
 	}
 	// A client may know of a committed move that the recovery has lost. Record the group's slots as moved here, with an
-	// epoch of at least the floor, so that they outrank that move.
+	// epoch above all lost ones (e.Attempt is such an epoch), so that they outrank that move.
 	var kept route.Moves
 	for _, slots := range s.Owned {
 		kept = append(kept, route.Moved{Slots: slots, Group: self, Epoch: max(nextEpoch(known), e.Attempt)})
@@ -143,15 +146,16 @@ func (s *State) reclaim(self afloat.GroupID, e *entry) verdict {
 	return taken
 }
 
-// settle runs both rounds for a group that is in doubt, and returns the group's state before and after. Every group of
-// the service must answer, since any of them might have its slots.
+// settle finds out which slots belong to a group after its forced recovery. It first decides the unfinished moves, and
+// then gathers the moves that all groups know of. It returns the group's state before and after. Every group of the
+// service must answer, since any of them might have the slots.
 func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time) (before, after State, _ error) {
 	slots, err := w.groups.Map(ctx)
 	if err != nil {
 		return before, after, err
 	}
 	o := Operator{w.groups, slots.Founded}
-	// The group is read before all others, so that no survey can be older than the recovery that it settles.
+	// The recovered group is read before all others, so that no other group's state is read from before the recovery.
 	if before, err = o.state(ctx, self); err != nil || !before.InDoubt {
 		return before, before, err
 	}
@@ -186,8 +190,8 @@ func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time)
 	return before, a.State, err
 }
 
-// hasWholeCopy reports whether a receiving group's sealed copy is current: it belongs to the giving group's latest
-// attempt, that attempt was committed, and the slots have not moved since.
+// hasWholeCopy reports whether a receiving group's finished copy of moving slots is current: it belongs to the giving
+// group's latest attempt, that attempt was committed, and the slots have not moved since.
 func (l Layout) hasWholeCopy(self afloat.GroupID) bool {
 	in := l[self].In
 	giver, slots := l[in.From], []route.Range{in.Slots}
@@ -195,14 +199,14 @@ func (l Layout) hasWholeCopy(self afloat.GroupID) bool {
 	return in.Sealed && committed && slices.Equal(within(giver.Moves, slots), within(l.moves(), slots))
 }
 
-// maxSurveys limits the surveys of the second round, which might otherwise never end while other groups keep moving
-// slots.
+// maxSurveys limits how often all groups are read while recovered groups learn of the known moves. That might otherwise
+// never end while other groups keep moving slots.
 const maxSurveys = 4
 
 var errDisagreement = errors.New("slots have kept moving while a recovered group learned of their moves")
 
-// agree is the second round. It surveys the groups, and has each group that is in doubt record all known moves, until a
-// survey shows that they all have. It returns that survey.
+// agree reads the state of all groups, and has each group that is unsure of its slots after a forced recovery record
+// all known moves. It repeats that until a reading shows that they all have, and returns that reading.
 func (w *writer) agree(ctx context.Context, o Operator, groups []afloat.GroupID) (Layout, error) {
 	for range maxSurveys {
 		layout, err := o.Survey(ctx, groups...)
@@ -254,11 +258,11 @@ func (w *writer) houseOrphans(ctx context.Context, o Operator, layout Layout) er
 	return nil
 }
 
-// decideMoves is the first round. It decides each unfinished move that involves the recovered group or its slots. It
-// does nothing if another mover has already settled the doubt.
+// decideMoves commits or aborts each unfinished move that involves a recovered group or its slots. It does nothing if
+// that group has meanwhile learnt its slots through another host.
 func (w *writer) decideMoves(ctx context.Context, o Operator, self afloat.GroupID, layout Layout) error {
-	// The group is read after the layout was. If it is still in doubt, no attempt in the layout can have begun after
-	// its doubt ended.
+	// The recovered group is read after the other groups were. If it is still unsure of its slots, no move attempt in
+	// layout can have begun after it learnt them.
 	if s, err := o.state(ctx, self); err != nil || !s.InDoubt {
 		return err
 	}
@@ -287,11 +291,11 @@ func (w *writer) decideMoves(ctx context.Context, o Operator, self afloat.GroupI
 	return nil
 }
 
-// dropAbandonedCopy frees a taker that is stuck on an attempt which its giver has lost in a forced recovery. A delayed
-// entry can open such an attempt, and nothing else would end it.
+// dropAbandonedCopy frees a receiving group that is stuck on a move attempt which the giving group has lost in a forced
+// recovery. A delayed entry can open such an attempt, and nothing else would end it.
 //
-// Dropping the copy is safe if the giver is not in doubt, and is not at that attempt: the attempt can then never
-// commit, or has been activated already. Errors are ignored, since the mover's next attempt calls this again.
+// Dropping the copy is safe if the giving group knows its slots again, and is not at that attempt: the attempt can then
+// never commit, or has been completed already. Errors are ignored, since the next attempt at a move calls this again.
 func (w *writer) dropAbandonedCopy(ctx context.Context, taker afloat.GroupID) {
 	o := Operator{Groups: w.groups}
 	s, err := o.state(ctx, taker)

@@ -24,14 +24,15 @@ type Store interface {
 	// Sweep deletes the next few thousand rows of slots that the machine does not serve, and returns the cursor after
 	// them.
 	Sweep(slots route.Range, cursor []byte) (next []byte, err error)
-	// Pack returns the baggage of frozen slots: all state other than rows that must move with them. It may have up to 4
-	// MiB.
+	// Pack returns all state other than rows that must move with some slots. It is called once the group has stopped
+	// serving them. The result may have up to 4 MiB.
 	Pack(slots route.Range) (baggage []byte, err error)
-	// Unpack merges in the baggage from another group. That must be harmless even if the move is then undone.
+	// Unpack merges in what Pack has returned in the group from which slots are moving here. That must be harmless even
+	// if the move is then undone.
 	Unpack(from afloat.GroupID, baggage []byte) error
-	// Pass tells the machine of a cut, which is a consistent snapshot across groups, as for a backup. If the cut is new
-	// to the machine, it must capture its state before the step takes effect. Pass returns the latest cut that the
-	// machine has passed. A machine without cuts returns 0.
+	// Pass tells the machine the number of a cut, which is a consistent snapshot across groups, as for a backup. If the
+	// cut is new to the machine, it must capture its state before the move's step takes effect. Pass returns the number
+	// of the latest cut that the machine has captured. A machine without cuts returns 0.
 	Pass(cut uint64) uint64
 }
 
@@ -134,12 +135,13 @@ var (
 	errTooFast = errors.New("the slots change faster than they can be copied")
 )
 
-// tap collects the changes to some slots, from before their rows are scanned until they are frozen. It is not
-// replicated: if its host or its replica stops, the next attempt copies everything again.
+// tap collects the changes to moving slots, from before their rows are scanned until the group stops serving them. It
+// is not replicated: if its host or its replica stops, the next attempt copies everything again.
 type tap struct {
 	slots   route.Range
 	attempt uint64
-	// life ends with the cause errFrozen once the tap has every change, and with another cause if it has missed any.
+	// life ends with the cause errFrozen once the group has stopped serving the slots and every change has been
+	// collected. It ends with another cause if any change was missed.
 	life context.Context
 	end  context.CancelCauseFunc
 
@@ -148,7 +150,7 @@ type tap struct {
 	bytes   int
 }
 
-// watch gives the replica a new tap, in place of any other. The caller must call unwatch.
+// watch starts collecting the changes to some slots, in place of any earlier collection. The caller must call unwatch.
 func (r *Replica) watch(slots route.Range, attempt uint64) *tap {
 	t := &tap{slots: slots, attempt: attempt, changed: map[string][]byte{}}
 	t.life, t.end = context.WithCancelCause(context.Background())

@@ -28,12 +28,13 @@ import (
 // State is one group's state of moves: the slots that it owns, and the moves that it takes part in. It is replicated,
 // and stored as CBOR under the names of its fields. Its slices and maps are replaced, and never modified in place.
 type State struct {
-	// Version counts the steps that the group has taken, except pages and sweeps. While it is 0, the group has its
-	// initial slots, and the other fields are empty.
+	// Version counts the steps of moves that the group has applied, except those that only copy or delete rows. While
+	// it is 0, the group has its initial slots, and the other fields are empty.
 	Version uint64
 	// Founded is the number of groups that the service was bootstrapped with.
 	Founded int
-	// Owned are the group's slots, in order. They include those that are frozen.
+	// Owned are the group's slots, in order. They include those that it has stopped serving for the last steps of a
+	// move.
 	Owned []route.Range `cbor:",omitempty"`
 	// Moves has the latest move of each slot, as far as the group knows. It covers at least the slots that the group
 	// has given or taken.
@@ -41,8 +42,8 @@ type State struct {
 	// Takers are all the groups that this group has ever given slots to.
 	Takers []afloat.GroupID `cbor:",omitempty"`
 
-	// Out is the move in which the group is the giver, and In the one in which it is the taker. It has at most one of
-	// each.
+	// Out is the move in which the group gives slots away, and In the move in which it receives slots. It has at most
+	// one of each.
 	Out Giving `cbor:",omitzero"`
 	In  Taking `cbor:",omitzero"`
 	// Outrun means that the group has given away the slots of Out, and has since heard of a later move of them. Its own
@@ -52,7 +53,7 @@ type State struct {
 	// of from each other group.
 	Attempt uint64                    `cbor:",omitempty"`
 	Heard   map[afloat.GroupID]uint64 `cbor:",omitempty"`
-	// Last is how the last move in which the group was the giving group has ended.
+	// Last is the outcome of the group's last move of slots to another group.
 	Last Ending `cbor:",omitzero"`
 
 	// Trash are slots that the group does not own, but still has rows of. Swept is the cursor up to which the rows of
@@ -71,7 +72,8 @@ type State struct {
 	// group: see closed.go.
 	Closed        []route.Range `cbor:",omitempty"`
 	HoldsMessages bool          `cbor:",omitempty"`
-	// Floor is the least number of a new attempt. It is raised in every group before a recovered one settles: see floor.go.
+	// Floor is the least number that a new attempt at a move may have. After a forced recovery it is raised in every
+	// group, so that no lost attempt's number is reused: see floor.go.
 	Floor uint64 `cbor:",omitempty"`
 }
 
@@ -107,8 +109,8 @@ type Taking struct {
 
 // Ending is how a move has ended.
 type Ending struct {
-	// Frozen is how long nobody served the slots, by the mover's clock. It is 0 if the mover that finished the move was
-	// not the one that froze them.
+	// Frozen is how long no group served the slots, by the clock of the host that carried out the move. It is 0 if one
+	// host stopped their service and another finished the move.
 	Frozen time.Duration `cbor:",omitempty"`
 	// Undone, unless it is empty, says why the giving group has kept the slots.
 	Undone string `cbor:",omitempty"`

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// patience and maxInFlight are the client's values for [dispatch.Options].
+	// patience is how long a group may go without serving a request before the client asks its other members who leads.
+	// maxInFlight is the most requests that may be under way.
 	patience, maxInFlight = 250 * time.Millisecond, 1 << 16
 	// refreshGap is the least time between two reads of the fleet's directory. refreshTime is the timeout of a read
 	// that a caller waits for.
@@ -76,7 +77,8 @@ func (c *Client) Map(ctx context.Context) (Map, error) {
 	return Map{Founded: founded}, nil
 }
 
-// Groups is [Client.GroupsOf] for the kind that the fleet was bootstrapped with.
+// Groups returns, in order, the groups of the kind of state machine that the fleet was bootstrapped with. See
+// [Client.GroupsOf].
 func (c *Client) Groups(ctx context.Context) ([]afloat.GroupID, error) { return c.GroupsOf(ctx, "") }
 
 // GroupsOf returns the groups of a kind, in order. It may lack those that were added a moment ago, or since the fleet

@@ -55,13 +55,14 @@ type conn struct {
 	lastPoint   runs.Point
 	nextPointAt int64 // a tick
 
-	// These are for the watchdog, in its ticks. wroteAt is the last write. waitingSince is when the reader began to
-	// wait for bytes, or notWaiting. frameSince is when it began to wait for the current frame. activeAt is when a
-	// message last passed.
+	// These are timestamps for the watchdog that closes dead connections, counted in its periods. wroteAt is the last
+	// write. waitingSince is when the reader began to wait for bytes, or notWaiting. frameSince is when it began to
+	// wait for the current frame. activeAt is when a message last passed.
 	wroteAt, waitingSince, frameSince, activeAt atomic.Int64
 	// inFrame means that a part of a frame has arrived.
 	inFrame atomic.Bool
-	// listeningSince is the last tick at which the peer was not expected to say anything. It is guarded by the peer's lock.
+	// listeningSince is the last watchdog period in which the peer was not expected to send anything. Its silence is
+	// measured from then. The peer's lock guards it.
 	listeningSince int64
 
 	closing sync.Once
@@ -106,7 +107,8 @@ func (c *conn) write(p *peer, msgs []raft.Message) {
 }
 
 // tryWrite encodes msgs, which it may overwrite, and gives the bytes to the socket without blocking. Every outgoing
-// message passes through here, so this is where those that need a higher level than the peer's are dropped.
+// message passes through here, so this is where those that need a higher feature level than the peer supports are
+// dropped.
 func (c *conn) tryWrite(p *peer, msgs []raft.Message) {
 	offered := len(msgs)
 	msgs = c.readable(msgs)
@@ -125,7 +127,8 @@ func (c *conn) tryWrite(p *peer, msgs []raft.Message) {
 	}
 }
 
-// readable removes the messages that need a higher level than the peer announced in its handshake.
+// readable removes the messages that need a higher protocol or application level than the peer announced in its
+// handshake.
 func (c *conn) readable(msgs []raft.Message) []raft.Message {
 	kept := 0
 	for i := range msgs {
@@ -139,8 +142,8 @@ func (c *conn) readable(msgs []raft.Message) []raft.Message {
 	return msgs[:kept]
 }
 
-// tryWriteKeepalive writes a keepalive without blocking. That is an echo (memory.go) or a point (notes.go) if one is
-// due, and otherwise an empty frame.
+// tryWriteKeepalive writes a keepalive without blocking. If either is due, it carries the count of bytes read from the
+// peer (memory.go), or the watermark of this host's store (notes.go). Otherwise it is an empty frame.
 func (c *conn) tryWriteKeepalive(p *peer) {
 	buf := writeBuffers.Get().(*[]byte)
 	if *buf = c.appendPoint(p.t, c.appendEcho(*buf)); len(*buf) == 0 {

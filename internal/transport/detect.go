@@ -6,8 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// detect advances each peer's Detector once in each beat (timer tick), and acts on its verdict. It saves the tallies
-// (memory.go) first, so that the beat's keepalives echo fresh counts.
+// detect runs each peer's failure detector on a timer, and acts on its verdict. It first saves the counts of bytes read
+// from each peer (memory.go), so that the keepalives which it then sends carry fresh counts.
 func (t *Transport) detect() {
 	pace := Pace{ElectionTimeout: t.opts.ElectionTimeout}
 	timer := time.NewTimer(pace.Beat())
@@ -96,7 +96,8 @@ func (p *peer) obey(v Verdict) {
 	}
 }
 
-// speak sends a keepalive, unless the lane has something else to write. The caller must not hold the peer's lock.
+// speak sends a keepalive, unless this connection has something else to write. The caller must not hold the peer's
+// lock.
 func (l *lane) speak() {
 	l.mu.Lock()
 	c, idle := l.current, l.idle()
@@ -111,8 +112,9 @@ func (l *lane) speak() {
 	}
 }
 
-// takeLoss reports, once, that messages on the control or data lane may have been lost, such as forwarded writes or
-// their answers. It waits to report that until both lanes are open and have room, so that they can be resent.
+// takeLoss reports, once, that messages on the control or data connection may have been lost, such as forwarded writes
+// or their answers. It waits to report that until both connections are open and have room, so that the messages can be
+// resent.
 func (p *peer) takeLoss() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -11,24 +11,25 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// fenceWidth is how many hosts a fence contacts at once.
+// fenceWidth is how many hosts are asked at once to record this store's watermark: see [Transport.Fence].
 const fenceWidth = 64
 
 var errNoPoint = errors.New("this host's store has no point to tell")
 
 // FenceOutcome is the result of [Transport.Fence].
 type FenceOutcome struct {
-	// Noted are the hosts on accepted stores that have synced the note.
+	// Noted are the hosts that have durably recorded the watermark, and whose own store an operator has confirmed to be
+	// on the real volume.
 	Noted []backend.HostID
-	// Empty are the hosts that are up, but have no store that an operator has accepted. A starting host ignores their
-	// answers anyway.
+	// Empty are the hosts that are up, but whose store no operator has confirmed to be on the real volume. A starting
+	// host ignores their answers anyway.
 	Empty []backend.HostID
 	// Missed are the other hosts that were tried.
 	Missed []backend.HostID
 }
 
-// Fence asks some hosts to durably note how far this host's store has come, so that they can recognise any older copy
-// of it (see package runs). It returns once enough of them have, or once all have been tried.
+// Fence asks some hosts to durably record the watermark of this host's store, so that they can recognise any older copy
+// of the store (see package runs). It returns once enough of them have, or once all have been tried.
 func (t *Transport) Fence(hosts []backend.HostID, enough int) (outcome FenceOutcome) {
 	type attempt struct {
 		host backend.HostID
@@ -55,8 +56,8 @@ func (t *Transport) Fence(hosts []backend.HostID, enough int) (outcome FenceOutc
 	return outcome
 }
 
-// tellDurably sends the store's current point to a host, and returns nil once that host has synced its note of it. ctx
-// cancels only the dial.
+// tellDurably sends the store's current watermark to a host, and returns nil once that host has synced its record of
+// it. ctx cancels only the dial.
 func (t *Transport) tellDurably(ctx context.Context, host backend.HostID) error {
 	c, err := t.openLine(ctx, host, t.limits.dialTimeout)
 	if err != nil {
@@ -79,9 +80,10 @@ func (t *Transport) tellDurably(ctx context.Context, host backend.HostID) error 
 	return nil
 }
 
-// succeedFormerStore tells every known host about this host's store, if a keeper's handshake shows that this host last
-// ran on another store. It does so once for each store id. Otherwise those hosts would keep a note of the former store,
-// and their answers would count for less at this host's next start: see [runs.Inquiry].
+// succeedFormerStore sends this store's watermark to every known host, if a handshake shows that this host last ran on
+// another store. keepers is that handshake, from one of the peers that track this host's watermark. It does so once for
+// each store id. Otherwise the hosts would keep only their record of the former store, and their answers would count
+// for less when this host next checks whether its disk is an old copy: see [runs.Inquiry].
 func (t *Transport) succeedFormerStore(keepers *wire.Hello) {
 	point, ok := t.opts.Notebook.Reached()
 	if !ok || !answerOf(keepers).RanOnAnother(point.Store) || t.introduced.Swap(point.Store) == point.Store {

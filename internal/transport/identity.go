@@ -24,16 +24,16 @@ import (
 type Identity interface {
 	// ClusterID returns 0 while the host belongs to no cluster.
 	ClusterID() uint64
-	// SetClusterID durably stores the id, and whether the store counts as accepted by an operator. It fails if the host
-	// already has another id.
+	// SetClusterID durably stores the id, and whether the store counts as confirmed by an operator to be on the host's
+	// real volume. It fails if the host already has another id.
 	SetClusterID(id uint64, accepted bool) error
 }
 
 var (
 	// ErrNoCluster ends a handshake between two hosts of which neither belongs to a cluster.
 	ErrNoCluster = errors.New("neither host belongs to a cluster yet")
-	// ErrNotJoined ends a handshake between a host that belongs to no cluster and one that does, but is idle: see
-	// [Options.Idle].
+	// ErrNotJoined ends a handshake between a host that belongs to no cluster and one that does, but neither leads nor
+	// is bootstrapping a group: see [Options.Idle].
 	ErrNotJoined = errors.New("one host belongs to no cluster yet, and joins the other's only once that leads a group")
 	// ErrStranger ends a handshake between hosts of two clusters that have the same name.
 	ErrStranger = errors.New("it belongs to another cluster of the same name")

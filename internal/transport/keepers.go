@@ -14,12 +14,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// A host regularly tells a few peers, its keepers, how far its store has come, so that they can recognise an old copy
-// of that store (see package runs). It sends these points over lines. A line is a connection that belongs to no lane
-// and carries no Raft message. So it plays no part in failure detection, and makes no host join a cluster.
+// A host regularly sends its store's watermark, called a point, to a few peers, its keepers, so that they can recognise
+// an old copy of that store (see package runs). It sends the points over lines. A line is a separate connection that
+// carries no Raft message. So it plays no part in failure detection, and makes no host join a cluster.
 //
-// The dialler of a line sends points. If it sends an empty frame, the other end syncs its notes, and answers with an
-// empty frame. Relays use lines too: see relay.go.
+// The dialler of a line sends points. If it sends an empty frame, the other end syncs its records of them, and answers
+// with an empty frame. The hosts that pass on a rebooted host's questions use lines too: see relay.go.
 
 var (
 	errNoLines   = errors.New("the peer's build takes no points but from its groups' members")
@@ -28,11 +28,13 @@ var (
 	errOtherLine = errors.New("the peer has opened newer lines")
 )
 
-// linesPerPeer is the most lines that a host accepts from one peer: one as its keeper (a host that tracks how far
-// another's store has come), one for a fence, one for a relay in each direction, and a spare.
+// linesPerPeer is the most side connections, which carry no Raft message, that a host accepts from one peer. One is for
+// the peer's regular watermarks, one for a watermark that must be synced at once, two for relaying rebooted hosts'
+// questions (one in each direction), and one is spare.
 const linesPerPeer = 5
 
-// tellKeepers keeps a line open to each of the host's keepers, starting when the store first has a point to send.
+// tellKeepers keeps a connection open to each of the peers that track this store's watermark, starting when the store
+// first has a watermark to send.
 func (t *Transport) tellKeepers() {
 	ticker := time.NewTicker(t.limits.tellInterval)
 	defer ticker.Stop()
@@ -58,8 +60,8 @@ func (t *Transport) tellKeepers() {
 	}
 }
 
-// awaitFirstPointOr waits for the next tick, or until this process first sends a point to any peer, so that the keepers
-// get that point just as soon. It returns false once the transport is closed.
+// awaitFirstPointOr waits for the next tick, or until this process first sends its store's watermark to any peer, so
+// that the peers that track the watermark get it just as soon. It returns false once the transport is closed.
 func (t *Transport) awaitFirstPointOr(ticks <-chan time.Time) bool {
 	select {
 	case <-t.ctx.Done():
@@ -80,11 +82,12 @@ func await[T any](ctx context.Context, items <-chan T) bool {
 	}
 }
 
-// keepTelling sends this host's points to one keeper until ctx ends, and redials whenever the line fails.
+// keepTelling sends this store's watermarks to one peer that tracks them, until ctx ends, and redials whenever the
+// connection fails.
 //
-// It does not back off while the keeper is down. The keeper may return on an old disk that knows none of the newer
-// hosts, and then only this host's handshake can show it that its disk is old. For the same reason a dial times out
-// before TCP's own backoff grows, unless looking up the keeper's name takes that long.
+// It does not back off while the peer is down. The peer may return on an old disk that knows none of the newer hosts,
+// and then only this host's handshake can show it that its disk is old. For the same reason a dial times out before
+// TCP's own backoff grows, unless looking up the peer's name takes that long.
 func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
 	for limit := t.limits.dialTimeout; ; {
 		next := time.After(t.limits.tellInterval)
@@ -105,7 +108,8 @@ func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
 	}
 }
 
-// openLine dials a line to a host. As in any handshake, this host's store is checked against that host's notes.
+// openLine dials a side connection to a host, which carries watermarks and no Raft message. As in any handshake, that
+// host's records of this host's store show whether the store is an old copy.
 func (t *Transport) openLine(ctx context.Context, host backend.HostID, dialTimeout time.Duration) (*conn, error) {
 	addr := t.Address(host)
 	if addr == "" {
@@ -131,11 +135,12 @@ func (t *Transport) openLine(ctx context.Context, host backend.HostID, dialTimeo
 
 func (t *Transport) isLine(caller *wire.Hello) bool { return caller.Line && t.opts.Notebook != nil }
 
-// makeLine turns a handshake into that of a line. It leaves out the lineage, so that the line creates no tally
-// (tally.go). There is room for only so many, and the members of the host's groups need them.
+// makeLine turns a handshake into that of a side connection, which carries no Raft message. It leaves out the lineage,
+// so that the peer keeps no byte counts for the connection (tally.go). There is room for only so many of those, and the
+// members of the host's groups need them.
 func makeLine(ours *wire.Hello) { ours.Line, ours.Lineage, ours.Echoes = true, 0, nil }
 
-// tellOver sends each new point over a line, until that fails or ctx ends.
+// tellOver sends each new watermark of this host's store over a side connection, until that fails or ctx ends.
 func (t *Transport) tellOver(ctx context.Context, c *conn) {
 	ctx, cancel := t.whileSilent(ctx, c)
 	defer cancel()
@@ -149,8 +154,8 @@ func (t *Transport) tellOver(ctx context.Context, c *conn) {
 	}
 }
 
-// whileSilent watches a line on which the other end should send nothing more. The returned context ends if that end
-// closes the line or sends anything, and the line is closed when the context ends.
+// whileSilent watches a side connection on which the other end should send nothing more. The returned context ends if
+// that end closes the connection or sends anything, and the connection is closed when the context ends.
 func (t *Transport) whileSilent(ctx context.Context, c *conn) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { c.close(errShut) })
@@ -163,7 +168,8 @@ func (t *Transport) whileSilent(ctx context.Context, c *conn) (context.Context, 
 
 func (c *conn) writeLineFrame(f wire.LineFrame) { c.writeOnLine(wire.AppendLineFrame(nil, f)) }
 
-// writeOnLine writes frames and waits for the socket to take them. It closes the line on an error.
+// writeOnLine writes frames to a side connection, and waits for the socket to take them. It closes the connection on an
+// error.
 func (c *conn) writeOnLine(frames []byte) {
 	if _, err := c.stream.Write(frames); err != nil {
 		c.close(err)
@@ -171,7 +177,8 @@ func (c *conn) writeOnLine(frames []byte) {
 	c.finishWrite()
 }
 
-// serveLine reads a line that the peer has opened, until that closes.
+// serveLine reads a side connection that the peer has opened for watermarks or relayed questions, until the connection
+// closes.
 func (p *peer) serveLine(c *conn) {
 	p.mu.Lock()
 	if p.lines = append(p.lines, c); p.closed {

@@ -28,11 +28,13 @@ type limits struct {
 	relayPause   time.Duration // between two frames of a relay on one line, so that many questions or answers share each
 	relayLinger  time.Duration // a relay keeps a line that it has no question for
 
-	// A peer has at most two connections for each lane, so these two limits also bound the number of connections.
+	// A peer has at most two connections of each of the three types, so these two limits also bound the number of
+	// connections.
 	handshakes int // accepted connections that have yet to say who they are
 	peers      int // beyond this many, hosts that SetPeer has not named are refused
 
-	// queueBytes limits each lane's queue, measured by wire.Size. A queue may exceed it by one message.
+	// queueBytes limits the send queue of the control, data and bulk connection, measured by wire.Size. A queue may
+	// exceed it by one message.
 	queueBytes [laneCount]int
 	// directBytes is the most that Send encodes and writes on its caller's goroutine.
 	directBytes int
@@ -49,8 +51,8 @@ var defaultLimits = limits{
 	directBytes: 256 << 10,
 }
 
-// stretched returns the limits for a link whose pace is slower than this host's own, because the peer has a longer
-// election timeout. The watchdog still ticks at this host's pace, so the limits that are counted in ticks are scaled
+// stretched returns the limits for a link whose keepalives come less often than this host's own, because the peer has a
+// longer election timeout. The watchdog's period stays the same, so the limits that are counted in its ticks are scaled
 // up.
 func (l *limits) stretched(own, link Pace) limits {
 	stretched := *l

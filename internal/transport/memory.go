@@ -37,7 +37,8 @@ func (t *Transport) checkMemory(theirs *wire.Hello) error {
 	return nil
 }
 
-// countRead adds the size of some whole, verified frames to the peer's tally, and records the last echo among them.
+// countRead adds the size of some whole, verified frames to the count of bytes read from the peer. It also records the
+// last count among them of the bytes that the peer has read from this host (an echo).
 func (c *conn) countRead(frames []byte) {
 	if c.tally == nil {
 		return
@@ -49,8 +50,8 @@ func (c *conn) countRead(frames []byte) {
 	}
 }
 
-// appendEcho appends an echo if the saved count has grown since this connection last carried one. The caller must have
-// set c.writing.
+// appendEcho appends the saved count of the bytes read from the peer, if that has grown since this connection last
+// carried it. The caller must have set c.writing.
 func (c *conn) appendEcho(frames []byte) []byte {
 	if c.tally == nil {
 		return frames

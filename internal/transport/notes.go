@@ -18,16 +18,19 @@ import (
 // peers, and each peer keeps the latest as a note. Every handshake returns those notes, and a store that is behind one
 // of them is an old copy.
 
-// Notebook has the history of a host's own store, and its notes of its peers' stores. The store implements it.
+// Notebook has the history of a host's own store, and the latest watermarks that its peers have sent of theirs (its
+// notes). A store that is behind a peer's note is an old copy. The store implements Notebook.
 type Notebook interface {
-	// Reached returns the store's current point, to be sent to the peers, if it has one yet.
+	// Reached returns the store's current watermark, to be sent to the peers, if it has one yet.
 	Reached() (runs.Point, bool)
 	Ancestry() runs.Ancestry
-	// IsBehind reports whether a peer's notes show that this host's store is an old copy.
+	// IsBehind reports whether the watermarks that a peer has recorded of this host's store show that the store is an
+	// old copy.
 	IsBehind(notes []runs.Point) bool
 	NotesOf(peer backend.HostID) []runs.Point
 	NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) runs.Change
-	// SavePeerNotes makes the notes durable. It is the only method that waits for the disk.
+	// SavePeerNotes makes the recorded watermarks of the peers' stores durable. It is the only method that waits for
+	// the disk.
 	SavePeerNotes() error
 }
 
@@ -37,7 +40,8 @@ var (
 	errContested  = errors.New("another run of the peer's store has been heard since this connection's handshake")
 )
 
-// addNotes puts this host's notes about a peer into a handshake. That also asks the peer to send its points.
+// addNotes puts into a handshake the watermarks that this host has recorded of the peer's store. That also asks the
+// peer to keep sending its watermark.
 func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 	if book := t.opts.Notebook; book != nil {
 		ours.KeepsNotes, ours.Notes = true, book.NotesOf(to)
@@ -45,11 +49,11 @@ func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 	}
 }
 
-// checkNotes fails a handshake whose notes show that this host's store is an old copy. The peer must have passed every
-// other check.
+// checkNotes fails a handshake in which the peer returns a watermark that this host's store is behind, since the store
+// is then an old copy. The peer must have passed every other check.
 //
 // Only a peer that this host has dialled is believed. A caller might be a copy of a peer, running in a drill on copies
-// of all the disks, and its notes would make every real store stale. So a caller is dialled back.
+// of all the disks, and its watermarks would make every real store look old. So a caller is dialled back.
 func (t *Transport) checkNotes(c *conn, from backend.HostID) error {
 	book := t.opts.Notebook
 	if book == nil || !book.IsBehind(c.hello.Notes) {
@@ -63,8 +67,8 @@ func (t *Transport) checkNotes(c *conn, from backend.HostID) error {
 	return fmt.Errorf("the store of host %d %w, by the notes of host %d", t.opts.Host, errBehind, from)
 }
 
-// hasForgottenPoint reports whether a handshake returns a point of the store's current run that the store has not
-// reached. Only a restore of the machine with its memory can cause that.
+// hasForgottenPoint reports whether a handshake returns a watermark that this store has sent since its current start,
+// and yet has not reached. Only a restore of the machine with its memory can cause that.
 func (t *Transport) hasForgottenPoint(theirs *wire.Hello) bool {
 	if t.opts.Notebook == nil {
 		return false
@@ -85,8 +89,9 @@ func (p *peer) dialBack(advertised string) {
 	}
 }
 
-// appendPoint appends the store's current point, if it has changed. So the first point precedes the first message from
-// a proven replica. After that, at most one is sent in each tick. The caller must have set c.writing.
+// appendPoint appends the store's current watermark, if it has changed. So the first watermark precedes the first
+// message from a replica whose disk is known to be current. After that, at most one is sent in each watchdog tick. The
+// caller must have set c.writing.
 func (c *conn) appendPoint(t *Transport, frames []byte) []byte {
 	now := t.ticks.Load()
 	if now < c.nextPointAt || !c.hello.KeepsNotes || t.opts.Notebook == nil {
@@ -103,8 +108,8 @@ func (c *conn) appendPoint(t *Transport, frames []byte) []byte {
 	return wire.AppendPoint(frames, point)
 }
 
-// takePoint records the last point among some whole, verified frames. If the point is from a new run of the peer's
-// store, it waits for the note to be saved before that run's messages are delivered.
+// takePoint records the last watermark of the peer's store among some whole, verified frames. If the peer's store has
+// started anew, it waits for the record to be saved before the peer's messages are delivered.
 func (r *reader) takePoint(frames []byte) error {
 	t := r.from.t
 	point, ok := wire.LastPoint(frames)
@@ -130,19 +135,20 @@ func (r *reader) takePoint(frames []byte) error {
 	return err
 }
 
-// noteSaver batches the writes of the notes, so that all readers that wait for one share it.
+// noteSaver batches the disk writes that save the peers' watermarks, so that all readers that wait for a write share
+// it.
 type noteSaver struct {
 	wake chan struct{}
 
 	mu sync.Mutex
 	// next is the next write to begin.
 	next *noteSave
-	// ofRun has, for each peer, the done channel of the write that saves the note of its latest run. All of that peer's
-	// connections wait for it.
+	// ofRun has, for each peer, the done channel of the write that saves the first watermark since its store last
+	// started. All of that peer's connections wait for it.
 	ofRun map[backend.HostID]chan struct{}
 }
 
-// noteSave is one write of the notes. err is set before done is closed.
+// noteSave is one disk write of the peers' watermarks. err is set before done is closed.
 type noteSave struct {
 	done chan struct{}
 	err  error
@@ -154,8 +160,8 @@ func newNoteSaver() *noteSaver {
 	return &noteSaver{wake: make(chan struct{}, 1), next: newNoteSave(), ofRun: map[backend.HostID]chan struct{}{}}
 }
 
-// note records a peer's point. It returns a channel that is closed once the note of the peer's latest run has been
-// saved, or nil if there is nothing to wait for.
+// note records the watermark of a peer's store. It returns a channel that is closed once a watermark from that store's
+// latest start has been saved, or nil if there is nothing to wait for.
 func (s *noteSaver) note(book Notebook, peer backend.HostID, point runs.Point, shown []runs.Point) (<-chan struct{}, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -178,7 +184,7 @@ func (s *noteSaver) hurry() *noteSave {
 	return s.next
 }
 
-// saveNow returns nil once all the notes so far are durable.
+// saveNow returns nil once all the peers' watermarks that have been recorded so far are durable.
 func (s *noteSaver) saveNow(ctx context.Context) error {
 	s.mu.Lock()
 	save := s.hurry()
@@ -191,7 +197,8 @@ func (s *noteSaver) saveNow(ctx context.Context) error {
 	}
 }
 
-// keepNotes saves the notes in the background: at once when hurry asks for it, and otherwise every noteInterval.
+// keepNotes saves the peers' watermarks in the background: at once when [noteSaver.hurry] asks for it, and otherwise
+// every noteInterval.
 func (t *Transport) keepNotes() {
 	ticker := time.NewTicker(t.limits.noteInterval)
 	defer ticker.Stop()
@@ -221,8 +228,9 @@ func (t *Transport) saveNotes() (err error) {
 }
 
 // AskForNotes asks a known host whether this store is an old copy, by making one attempt at a handshake. It skips that
-// if the two are already connected and the host's store is accepted. If the host knows this store to be old,
-// [Options.Behind] has returned before AskForNotes does. The handshake makes no host join a cluster.
+// if the two are already connected, and an operator has confirmed that host's store to be on its real volume. If the
+// host knows this store to be old, [Options.Behind] has returned before AskForNotes does. The handshake makes no host
+// join a cluster.
 //
 // It reports whether the host is up, on whichever store.
 func (t *Transport) AskForNotes(host backend.HostID) bool {
@@ -230,9 +238,9 @@ func (t *Transport) AskForNotes(host backend.HostID) bool {
 	return err == nil || errors.Is(err, errBehind) || errors.Is(err, errUnaccepted) || errors.Is(err, ErrNotJoined)
 }
 
-// AskForNotesPatiently is AskForNotes with a dial timeout that outlasts a slow DNS resolver. It reports whether the
-// host's notes have been seen. That is false for a host whose store is not accepted, since its real volume, with its
-// real notes, may just have failed to mount.
+// AskForNotesPatiently asks a host whether this store is an old copy, with a dial timeout that outlasts a slow DNS
+// resolver. It reports whether it has seen that host's records of this store. That is false if no operator has
+// confirmed the host's own store, since its real volume, with its real records, may just have failed to mount.
 func (t *Transport) AskForNotesPatiently(host backend.HostID) (runs.Answer, bool) {
 	answer, err := t.askForNotes(host, t.limits.patientDialTimeout)
 	return answer, err == nil || errors.Is(err, errBehind)

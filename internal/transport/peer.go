@@ -24,11 +24,11 @@ type peer struct {
 
 	bytesSent, bytesReceived atomic.Uint64
 	sent, received, dropped  atomic.Uint64
-	// reported is the sum of silences in the peer's last MsgSilence. electionTimeout is the peer's, from its last
-	// handshake.
+	// reported is how long the peer has recently heard nothing from this host, from its last MsgSilence.
+	// electionTimeout is the peer's, from its last handshake.
 	reported, electionTimeout atomic.Int64
-	// These belong to the goroutine of detect. sinceBeat is the time since the detector's last beat (timer tick), and
-	// wantedAtBeat says whether the peer was wanted then.
+	// These belong to the goroutine that runs the failure detectors. sinceBeat is the time since this peer's detector
+	// last ran, and wantedAtBeat says whether the peer then shared a group with this host.
 	detector     Detector
 	sinceBeat    time.Duration
 	wantedAtBeat bool
@@ -70,7 +70,7 @@ func newPeer(t *Transport, host backend.HostID) *peer {
 	return p
 }
 
-// send queues msgs, and then writes out each lane that nobody else is writing.
+// send queues msgs, and then writes out each of the peer's queues that nobody else is writing.
 func (p *peer) send(msgs []raft.Message) {
 	var (
 		touched [laneCount]bool
@@ -112,7 +112,7 @@ func (p *peer) send(msgs []raft.Message) {
 	}
 }
 
-// connect starts to dial whichever of the control and data lanes has no connection. The caller holds p.mu.
+// connect starts to dial whichever of the control and data connections is not open. The caller holds p.mu.
 func (p *peer) connect() {
 	for _, id := range [...]laneID{controlLane, dataLane} {
 		if l := &p.lanes[id]; l.current == nil && !p.closed {
@@ -150,15 +150,15 @@ func (p *peer) setAddress(addr string) {
 	}
 }
 
-// forgetFailures resets every lane's backoff, so that it can dial at once. It is called when the peer has connected, or
-// has a new address.
+// forgetFailures resets the backoff of all of the peer's connections, so that they can be dialled at once. It is called
+// when the peer has connected, or has a new address.
 func (p *peer) forgetFailures() {
 	for id := range p.lanes {
 		p.lanes[id].failures, p.lanes[id].retryAt = 0, time.Time{}
 	}
 }
 
-// attach adds a connection that has finished its handshake to its lane, and starts its reader.
+// attach starts to use a connection that has finished its handshake, and starts its reader.
 func (p *peer) attach(c *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -225,7 +225,7 @@ func (p *peer) shut() {
 	}
 }
 
-// closeAll closes the connections of every lane. The caller holds p.mu.
+// closeAll closes the peer's control, data and bulk connections. The caller holds p.mu.
 func (p *peer) closeAll(cause error) {
 	for id := range p.lanes {
 		l := &p.lanes[id]

@@ -108,8 +108,8 @@ func (r *reader) handOver(msgs []raft.Message) {
 	}
 }
 
-// takeReports handles and removes the messages that are for the transport itself: the peer's reports of silences, and
-// returning probes of a link trial.
+// takeReports handles and removes the messages that are for the transport itself: the peer's reports of how long it has
+// heard nothing, and the returning probes that test a link.
 func (r *reader) takeReports(msgs []raft.Message) []raft.Message {
 	for i := len(msgs) - 1; i >= 0; i-- {
 		if msgs[i].Type == raft.MsgSilence {

@@ -15,13 +15,14 @@ import (
 
 // A host that has rebooted must ask nearly every other host whether its store is an old copy (see package runs). After
 // a blackout all hosts need to ask at once, which would take a connection between every pair. So each gives its
-// question to a few hosts, the relays. A relay opens one line (keepers.go) to each host, asks it on behalf of many
-// askers at a time, and passes the answers back.
+// question to a few hosts, the relays. A relay opens one side connection (keepers.go) to each host, asks it on behalf
+// of many askers at a time, and passes the answers back.
 //
-// A relayed answer is as good as a handshake. The answering host reads its notes after the question has reached the
-// relay. It gives no answer if its store is not accepted, or if it has banned the asker.
+// A relayed answer is as good as a handshake. The answering host reads its records of the asker's store after the
+// question has reached the relay. It gives no answer if no operator has confirmed its own store to be on the real
+// volume, or if it has banned the asker.
 
-// question is a relay's record of one starting host's question.
+// question is a starting host's request that this host ask the fleet, on its behalf, whether its store is an old copy.
 type question struct {
 	asker backend.HostID
 	// number rises with each question that the relay takes.
@@ -31,7 +32,8 @@ type question struct {
 	ready   chan struct{}
 }
 
-// relay has the questions that this host is asking for others.
+// relay has the questions that this host is putting to the fleet for starting hosts, which need to know whether their
+// stores are old copies.
 type relay struct {
 	mu sync.Mutex
 	// open has the questions whose askers still wait, sorted by number. last is the highest number so far.
@@ -51,9 +53,9 @@ func signal(c chan struct{}) {
 	}
 }
 
-// AskThrough asks the known hosts, through a relay, whether this store is an old copy, and passes their answers to
-// take. The relay may be this host. AskThrough returns when ctx ends, or the line to the relay fails. If an answer
-// shows the store to be old, [Options.Behind] has returned before take gets that answer.
+// AskThrough has the host relay ask all known hosts whether this store is an old copy, and passes their answers to
+// take. relay may be this host. AskThrough returns when ctx ends, or the connection to relay fails. If an answer shows
+// the store to be old, [Options.Behind] has returned before take gets that answer.
 func (t *Transport) AskThrough(ctx context.Context, relay backend.HostID, take func([]runs.HostAnswer)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -89,7 +91,8 @@ func (t *Transport) AskThrough(ctx context.Context, relay backend.HostID, take f
 	}
 }
 
-// serveQuestion acts as a relay for the host that has dialled a line, until the line closes.
+// serveQuestion asks all known hosts whether asker's store is an old copy, and sends their answers back on c, until c
+// closes.
 func (t *Transport) serveQuestion(asker backend.HostID, c *conn) {
 	ctx, cancel := t.whileSilent(t.ctx, c)
 	defer cancel()
@@ -100,8 +103,8 @@ func (t *Transport) serveQuestion(asker backend.HostID, c *conn) {
 	})
 }
 
-// relayFor asks every known host on behalf of asker, and calls pass with the answers as they come, until ctx ends. Each
-// host's answer is passed at most once.
+// relayFor asks every known host whether asker's store is an old copy, and calls pass with the answers as they come,
+// until ctx ends. Each host's answer is passed at most once.
 func (t *Transport) relayFor(ctx context.Context, asker backend.HostID, pass func([]runs.HostAnswer)) {
 	r, q := &t.relay, t.takeQuestion(asker)
 	defer func() {
@@ -164,7 +167,8 @@ func (r *relay) stopAsking(host backend.HostID, number uint64) bool {
 	return done
 }
 
-// askFor puts every open question to one host. It exits once no new question has come for relayLinger.
+// askFor asks one host about the stores of all starting hosts that are waiting for answers. It exits once no new
+// question has come for relayLinger.
 func (t *Transport) askFor(host backend.HostID, isUp <-chan struct{}) {
 	line := relayLine{t: t, host: host}
 	defer line.close()
@@ -185,7 +189,8 @@ func (t *Transport) askFor(host backend.HostID, isUp <-chan struct{}) {
 	}
 }
 
-// relayLine is a relay's line to one host. It is opened when it is needed.
+// relayLine is the connection over which this host asks one host about the stores of starting hosts. It is opened when
+// it is needed.
 type relayLine struct {
 	t    *Transport
 	host backend.HostID
@@ -234,7 +239,8 @@ func (l *relayLine) ask(questions []*question) bool {
 	return true
 }
 
-// answerAskers sends a relay this host's notes about each of the askers.
+// answerAskers sends the watermarks that this host has recorded of the askers' stores to the host that is asking on
+// their behalf.
 func (t *Transport) answerAskers(c *conn, askers []backend.HostID) error {
 	reply, hosts := wire.LineFrame{Kind: wire.LineAnswers}, t.everKnown()
 	for _, asker := range askers {

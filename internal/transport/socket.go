@@ -11,10 +11,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/rawtcp"
 )
 
-// socket is a connection whose Write, once the handshake is over, never blocks: what
-// the kernel will not take at once waits in a backlog until flush. It lies under TLS,
-// so Send can write directly with or without that. The backlog is bounded, since a
-// lane writes no more until it has been flushed.
+// socket is a connection whose Write, once the handshake is over, never blocks: what the kernel will not take at once
+// waits in a backlog until flush. It lies under TLS, so Send can write directly with or without TLS. The backlog is
+// bounded, since the transport writes no more to a socket until it has been flushed.
 type socket struct {
 	*rawtcp.Conn
 
@@ -22,7 +21,8 @@ type socket struct {
 	mu       sync.Mutex
 	deferred bool
 	flushing bool
-	// eager is set on the bulk lane: see writePiece.
+	// eager makes a blocked write retry every eagerTime, and not wait for the kernel to wake it. It is set on the bulk
+	// connection, which carries snapshots: see writePiece.
 	eager   bool
 	backlog *[]byte
 	// heardMore, unless nil, is set whenever one read of the stream takes more than one read of the socket. Under TLS,
@@ -70,7 +70,7 @@ func (s *socket) backlogged() bool {
 // nothing of a write until it has paid for all, and the peer would take that for silence.
 const pieceBytes = 64 << 10
 
-// eagerTime is how long an eager socket's write blocks before it is tried again.
+// eagerTime is how long a write to the bulk connection blocks before it is tried again.
 const eagerTime = 3 * time.Millisecond
 
 // writePiece blocks until a piece is written. Linux wakes a blocked writer only once a third of the socket's buffer is

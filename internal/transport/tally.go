@@ -11,8 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// TallyFile keeps a transport's tallies (memory.go) where they survive a restart of the process, but not a reboot. The
-// store implements it.
+// TallyFile keeps the counts of bytes that a host and its peers have read from each other (memory.go), where they
+// survive a restart of the process, but not a reboot. The store implements it.
 type TallyFile interface {
 	// LoadTallies returns what SaveTallies last saved, or nil. It never returns anything older.
 	LoadTallies() []byte
@@ -21,29 +21,31 @@ type TallyFile interface {
 	SaveTallies(content []byte) error
 }
 
-// rememberedLineages is the number of a peer's lineages for which a host keeps tallies. It needs several, because the
-// peer may be restored to an earlier lineage than its latest.
+// rememberedLineages is how many sets of byte counts a host keeps for one peer. A peer begins a new set, a lineage,
+// whenever it loses its saved counts. Several are needed because the peer may be restored to an earlier set than its
+// latest.
 const rememberedLineages = 4
 
-// tally counts what this host, in its current lineage, and a peer, in one lineage, have read from each other: see
-// memory.go. No count ever falls.
+// tally counts the bytes that this host and a peer have read from each other, since each last lost its saved counts and
+// so began a new lineage. No count ever falls, unless a machine is restored with its memory: see memory.go.
 type tally struct {
 	lineage uint64 // the peer's
 	// read counts the bytes of the peer's frames, plus one for each handshake. saved is the last value of read that was
-	// saved, and is the most that may be echoed.
+	// saved, and is the most that may be reported to the peer.
 	read, saved atomic.Uint64
-	// echoed is the highest echo that the peer has sent.
+	// echoed is the highest count that the peer has reported of the bytes that it has read from this host.
 	echoed atomic.Uint64
 	// saving is the value of read in the content that is being saved. It is guarded by tallyBook.mu.
 	saving uint64
 }
 
-// peerTallies are the tallies of one peer's lineages. The lineage that connected most recently is last.
+// peerTallies are the byte counts for one peer. It has a new set each time that it loses its saved counts. The set that
+// connected most recently is last.
 type peerTallies struct {
 	host    backend.HostID
 	tallies []*tally
-	// floor is the highest count among the tallies that were dropped. It is used as the count of any lineage that has
-	// no tally.
+	// floor is the highest count among the sets that were dropped from tallies. It stands in for the count of any set
+	// that is not kept.
 	floor uint64
 }
 
@@ -51,7 +53,7 @@ func (p *peerTallies) index(lineage uint64) int {
 	return slices.IndexFunc(p.tallies, func(t *tally) bool { return t.lineage == lineage })
 }
 
-// tallyBook holds all of a host's tallies.
+// tallyBook holds the counts of the bytes that a host and each of its peers have read from each other.
 type tallyBook struct {
 	lineage uint64    // this host's; it never changes
 	file    TallyFile // or nil, and then the lineage ends with the process
@@ -62,8 +64,8 @@ type tallyBook struct {
 	content, scratch []byte
 }
 
-// openTallyBook loads the tallies from the file, and continues their lineage. If the file has none, it begins a new
-// lineage with the id fresh.
+// openTallyBook loads the byte counts from the file, and continues them under the same id (lineage). If the file has
+// none, it begins new counts under the id fresh.
 func openTallyBook(file TallyFile, fresh uint64) *tallyBook {
 	if file == nil {
 		return &tallyBook{lineage: fresh}
@@ -86,7 +88,8 @@ func openTallyBook(file TallyFile, fresh uint64) *tallyBook {
 	return b
 }
 
-// save writes the tallies if any has changed, and then lets the new counts be echoed. After an error the earlier counts go on being echoed.
+// save writes the byte counts if any has changed, and then lets the new counts be reported to the peers. After an error
+// the earlier counts go on being reported.
 func (b *tallyBook) save() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -124,7 +127,7 @@ func (t *Transport) saveTallies() {
 	}
 }
 
-// find returns a peer's tallies, which are empty if it was never met. The caller holds the lock.
+// find returns the byte counts for a peer, which are empty if it was never met. The caller holds the lock.
 func (b *tallyBook) find(host backend.HostID) (p *peerTallies, met bool) {
 	if i := slices.IndexFunc(b.peers, func(p *peerTallies) bool { return p.host == host }); i >= 0 {
 		return b.peers[i], true
@@ -132,7 +135,7 @@ func (b *tallyBook) find(host backend.HostID) (p *peerTallies, met bool) {
 	return &peerTallies{host: host}, false
 }
 
-// meet counts a handshake that has passed every check, and returns the tally for its connection.
+// meet counts a handshake that has passed every check, and returns the byte counts that its connection must update.
 func (b *tallyBook) meet(theirs *wire.Hello) *tally {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -155,7 +158,8 @@ func (b *tallyBook) meet(theirs *wire.Hello) *tally {
 	return t
 }
 
-// echoesOf returns the highest echo of each of a peer's lineages, for a handshake.
+// echoesOf returns, for a handshake, the highest counts that a peer has reported of the bytes that it has read from
+// this host. There is one for each of the peer's sets of counts.
 func (b *tallyBook) echoesOf(host backend.HostID) (echoes []wire.Echo) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -166,8 +170,8 @@ func (b *tallyBook) echoesOf(host backend.HostID) (echoes []wire.Echo) {
 	return echoes
 }
 
-// hasForgotten reports whether a handshake returns an echo from this host's current lineage that is above this host's
-// own count. This host has then been restored with its memory.
+// hasForgotten reports whether a handshake shows that this host once reported having read more bytes from the peer than
+// it now counts, in the same set of counts. This machine has then been restored with its memory.
 func (b *tallyBook) hasForgotten(theirs *wire.Hello) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -10,10 +10,11 @@ import (
 )
 
 // The link between two followers carries no entries, so nothing shows whether it would work if one of them were
-// elected. A trial tests that. It sends a path probe, a padded message, on each lane, and the peer's shard returns it
-// on the same lane. The lanes are separate connections, which either end may have dialled, so each must be tested by
-// itself. After a trial has failed, the peer counts as unreachable, and the watchdog repeats each probe until it comes
-// back.
+// elected. A trial tests that. It sends a probe, a padded message, on each of the link's three connections (lanes), and
+// the peer returns it on the same connection. Either end may have dialled each connection, so each must be tested by
+// itself.
+//
+// After a trial has failed, the peer counts as unreachable, and the watchdog repeats each probe until it comes back.
 
 // trial is the state of the test of the link to one peer. The peer's lock guards it.
 type trial struct {
@@ -23,8 +24,9 @@ type trial struct {
 	passed   laneSet
 	sentAt   int64 // a tick
 	failed   bool
-	// A trial that CheckLinks has begun fails at the tick failsAt, provided that control is still the control lane's
-	// connection. excused means that its probes may be queued behind a snapshot, so that only TryLinks can fail it.
+	// A test that CheckLinks has begun fails at the watchdog tick failsAt, provided that control is still the current
+	// control connection. excused means that its probes may be queued behind a snapshot, so that only TryLinks can fail
+	// it.
 	failsAt int64
 	control *conn
 	excused bool
@@ -36,8 +38,8 @@ const everyLane laneSet = 1<<laneCount - 1
 
 func (s laneSet) has(id laneID) bool { return s&(1<<id) != 0 }
 
-// due returns the lanes to probe now. A lost probe stalls its connection until that is closed, so the control and data
-// lanes are probed only once the bulk lane has passed.
+// due returns the connections to probe now. A lost probe stalls its connection until that is closed, so the control and
+// data connections are probed only once the bulk connection has passed.
 func (t *trial) due() laneSet {
 	if t.awaited.has(bulkLane) {
 		return 1 << bulkLane
@@ -45,7 +47,7 @@ func (t *trial) due() laneSet {
 	return t.awaited
 }
 
-// triedLane returns the lane of a trial's probe.
+// triedLane returns the connection that a link probe tests: control, data or bulk.
 func triedLane(m *raft.Message) laneID { return bulkLane - laneID(raft.LinkTrial-m.PathProbe().Timing) }
 
 // TryLinks tests the links to the given hosts, and waits for the results. It skips hosts that KeepConnected has not
@@ -64,8 +66,8 @@ func (t *Transport) TryLinks(ctx context.Context, hosts []backend.HostID) {
 	}
 }
 
-// CheckLinks returns those of the hosts whose links have not passed a trial of every lane within the given time. It
-// first tests those links, and waits until ctx ends. A trial that takes longer goes on in the background, and fails
+// CheckLinks returns those of the hosts whose three connections have not all returned a probe within the given time. It
+// first probes those hosts, and waits until ctx ends. A test that takes longer goes on in the background, and fails
 // once even a repeated probe should have come back.
 func (t *Transport) CheckLinks(ctx context.Context, within time.Duration, hosts []backend.HostID) (unknown []backend.HostID) {
 	since := time.Now().Add(-within)
@@ -97,8 +99,8 @@ func (p *peer) passedSince(since time.Time) bool {
 	return !p.trial.failed && p.triedAt.After(since)
 }
 
-// beginCheck begins a trial of every lane, with a deadline of its own. It returns the channel to wait on, or nil if
-// there is nothing to wait for.
+// beginCheck begins to probe all of the peer's connections, with a deadline of its own. It returns the channel to wait
+// on, or nil if there is nothing to wait for.
 func (p *peer) beginCheck() chan struct{} {
 	p.mu.Lock()
 	excused, under := !p.isFitForVerdict(), p.trial
@@ -117,7 +119,7 @@ func (p *peer) beginCheck() chan struct{} {
 }
 
 // isFitForVerdict reports whether a probe that did not come back would show a fault of the link, and not just a closed
-// control lane or a busy bulk lane. The caller holds p.mu.
+// control connection or a bulk connection that is busy with a snapshot. The caller holds p.mu.
 func (p *peer) isFitForVerdict() bool {
 	bulk := p.lanes[bulkLane].current
 	quiet := bulk == nil || p.t.ticks.Load()-bulk.activeAt.Load() > p.t.limits.silenceTicks
@@ -127,9 +129,9 @@ func (p *peer) isFitForVerdict() bool {
 // TryNextLink tests the link to one host: the first with an id above after that KeepConnected has named. It returns
 // that host, or 0 if there is none.
 //
-// It is for routine trials that nobody waits for, so it uses only the bulk lane, where a lost probe holds up no entry.
-// It gives no verdict if that lane may be full of a snapshot. Nor does it if the peer's control connection changes
-// meanwhile, since that fault shows by itself.
+// It is for routine tests that nobody waits for, so it probes only the bulk connection, where a lost probe holds up no
+// entry. It gives no verdict if that connection may be full of a snapshot. Nor does it if the peer's control connection
+// changes meanwhile, since that fault shows by itself.
 func (t *Transport) TryNextLink(ctx context.Context, after backend.HostID) backend.HostID {
 	for _, host := range t.Known() {
 		p := t.peer(host)
@@ -150,8 +152,8 @@ func (t *Transport) TryNextLink(ctx context.Context, after backend.HostID) backe
 	return 0
 }
 
-// awaitTrial waits for a trial. If ctx ends first, it marks the trial as failed, provided that counts returns true.
-// counts is called with p.mu held.
+// awaitTrial waits for a link test's probes to come back. If ctx ends first, it marks the test as failed, provided that
+// counts returns true. counts is called with p.mu held.
 func (p *peer) awaitTrial(ctx context.Context, returned chan struct{}, counts func() bool) {
 	select {
 	case <-returned:
@@ -163,8 +165,8 @@ func (p *peer) awaitTrial(ctx context.Context, returned chan struct{}, counts fu
 	}
 }
 
-// beginTrial begins a trial of some lanes, or adds them to the one that is under way. It returns the channel to wait
-// on, or nil.
+// beginTrial begins to probe some of the peer's connections, or adds them to the test that is under way. It returns the
+// channel to wait on, or nil.
 func (p *peer) beginTrial(lanes laneSet) (returned chan struct{}) {
 	p.mu.Lock()
 	now := p.t.ticks.Load()
@@ -181,8 +183,8 @@ func (p *peer) beginTrial(lanes laneSet) (returned chan struct{}) {
 	return returned
 }
 
-// repeatTrial runs at each tick. It fails a trial whose deadline has come, and resends the outstanding probes once the
-// watchdog has had time to close a connection that lost one.
+// repeatTrial runs at each watchdog tick. It fails a link test whose deadline has come, and resends the outstanding
+// probes once the watchdog has had time to close a connection that lost one.
 func (p *peer) repeatTrial(now int64) {
 	var due laneSet
 	p.mu.Lock()
@@ -206,7 +208,7 @@ func (p *peer) sendProbes(lanes laneSet) {
 	}
 }
 
-// passTrial records that a lane's probe has come back, and sends the probes that were waiting for it.
+// passTrial records that one connection's probe has come back, and sends the probes that were waiting for it.
 func (p *peer) passTrial(id laneID) {
 	p.mu.Lock()
 	sent := p.trial.due()

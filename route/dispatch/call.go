@@ -307,8 +307,8 @@ func (c *call[O, R]) awaitsOpenAttempt() bool {
 	return time.Since(c.forgotten) < forgottenPatience
 }
 
-// aheadOf reports whether a write's After is an index that the group has not reached, as can happen after a forced
-// recovery.
+// aheadOf reports whether the log index in a write's request id (After) is one that the group has not reached, as can
+// happen after a forced recovery.
 func (c *call[O, R]) aheadOf(index uint64) bool { return c.Write && index != 0 && index <= c.after }
 
 func (c *call[O, R]) mayBeApplied() bool { return c.Write && (c.uncertain || c.open > 0) }

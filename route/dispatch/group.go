@@ -34,32 +34,33 @@ type Group[O, R any] struct {
 	// the leader that it named.
 	served           time.Time
 	servedBy, leader *Host[O, R]
-	// pause is the length of a recent stall, in which calls waited and the group ran none. backlogUntil is that long
-	// after the stall ended: see servedOthersPast.
+	// pause is the length of a recent stall, in which calls waited and the group ran none. The group is taken to be
+	// working off its backlog for as long again, until backlogUntil: see servedOthersPast.
 	pause        time.Duration
 	backlogUntil time.Time
 
-	// favoured is the last [GroupOptions.Favourite] that became the target. If it fails to serve, no favourite is used
-	// until shunnedUntil.
+	// favoured is the last host that was used in place of the leader, at the choice of [GroupOptions.Favourite]. If it
+	// fails to serve, no such host is used until shunnedUntil.
 	favoured     *Host[O, R]
 	shunnedUntil time.Time
 
 	scouting  []*Host[O, R] // the members that owe a scout its answer
 	scoutTurn int
 
-	// first and last are the ends of the list of calls under way. It is sorted by Seq, so every Seq below the first
-	// call's is done.
+	// first and last are the ends of the list of calls under way. It is sorted by the sequence numbers of their request
+	// ids, so every write with a lower number than the first call's has ended.
 	first, last *call[O, R]
 	calls       int
 	watchdog    *time.Timer
-	// departed has, sorted, the Seq of each write that has followed its key to another group, and is still under way
-	// there with an id from this group.
+	// departed has, sorted, the sequence number of each write that has followed its key to another group, and is still
+	// under way there with a request id from this group.
 	departed []uint64
 	// ended is the list, linked by next, of the calls that have ended, and whose callers unlock has yet to notify.
 	ended *call[O, R]
 }
 
-// shunTime is how long the favourite is not used after it has failed to serve.
+// shunTime is how long requests go to the leader after the host that was preferred to it ([GroupOptions.Favourite]) has
+// failed to serve.
 const shunTime = 5 * time.Second
 
 // Member is a host that holds a group.
@@ -70,9 +71,9 @@ type Member[O, R any] struct {
 
 // GroupOptions describe a [Group]. Zero means the default.
 type GroupOptions[O, R any] struct {
-	// IndexLife is how long the index in an answer is used as the After of new request ids. The default is [FreshFor].
-	// An old index cannot make a write run twice. It can only cause the verdict [TooOld], after which the dispatcher
-	// shortens this time for the group.
+	// IndexLife is how long the log index in an answer is used for new request ids, as their [afloat.RequestID].After.
+	// The default is [FreshFor]. An old index cannot make a write run twice. It can only cause the verdict [TooOld],
+	// after which the dispatcher shortens this time for the group.
 	IndexLife time.Duration
 	// Favourite may name a host to use in place of the leader, such as a nearer one. It is asked after each answer, and must not block.
 	Favourite func(leader afloat.HostID) *Host[O, R]
@@ -130,8 +131,8 @@ func (g *Group[O, R]) Target() *Host[O, R] {
 	return g.pick()
 }
 
-// pick returns the target, or if that is suspect, the next member that is not.
-// Any member will do, since it passes the request on and names the leader.
+// pick returns the host to send to: the current target, or if that is suspected of being down, the next member that is
+// not. Any member will do, since it passes the request on and names the leader.
 func (g *Group[O, R]) pick() *Host[O, R] {
 	if g.target == nil || !g.target.Usable() {
 		g.moveOn(g.target)
@@ -180,7 +181,7 @@ func (g *Group[O, R]) follow(from *Host[O, R], leader afloat.HostID) {
 	}
 }
 
-// done returns the least Seq that may be sent again, to any group. A call must be under way.
+// done returns the lowest sequence number of a write that may be sent again, to any group. A call must be under way.
 func (g *Group[O, R]) done() uint64 {
 	if len(g.departed) > 0 {
 		return min(g.first.seq, g.departed[0])
@@ -233,8 +234,8 @@ func (g *Group[O, R]) leave(c *call[O, R]) {
 	}
 }
 
-// watch runs on a timer while calls are under way. It ends the calls whose contexts have ended, retries those that are
-// stuck at a host (see stranded), and sends a scout if the group has stalled.
+// watch runs on a timer while calls are under way. It ends the calls whose contexts have ended, and retries those that
+// are stuck at a host. If the group has stalled, it asks another member who leads.
 func (g *Group[O, R]) watch() {
 	g.mu.Lock()
 	defer g.unlock()

@@ -8,11 +8,10 @@ const (
 	largeValueBytes, maxLargeValues = 32 << 10, 1024
 )
 
-// largeValues has the sizes of the large replies to a connection's tagged reads, by a hash of each read.
-//
-// A read is only a few bytes, but its group copies the value, and applies no write meanwhile. So the next read of the
-// same key is charged for its expected reply before it starts. If there is no room for that reply, the read is refused
-// at no cost to the group.
+// largeValues has the sizes of the large replies to the reads on a connection from the Go client or a proxy, by a hash
+// of each read. A read is only a few bytes, but its group copies the value, and applies no write meanwhile. So the next
+// read of the same key is charged for its expected reply before it starts. If there is no room for that reply, the read
+// is refused at no cost to the group.
 type largeValues map[uint64]int
 
 func (l largeValues) expect(entry []byte) int {

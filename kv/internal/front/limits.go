@@ -10,7 +10,8 @@ import (
 // descriptorShare gives clients half of the process's file descriptors at most. The store and the other ports need the rest.
 const descriptorShare = 2
 
-// Limits bound the connections and the memory of clients. The fronts of one process share them.
+// Limits bound the connections and the memory of clients. A proxy and a host's server that run in one process share
+// them.
 type Limits struct {
 	connections, bytes int
 	lobby              *lobby.Lobby

@@ -37,8 +37,8 @@ func markOf(name []byte) (m mark) {
 	return m
 }
 
-// admits reports whether a read or a write may run. It records the client of an unmarked write for the status, even if
-// such writes are allowed.
+// admits reports whether a read or a write may run. A write must show that it cannot be a resend, unless the options
+// allow any write. Either way, the client of a write that does not show it is recorded for the status.
 func (c *conn) admits(r *request) bool {
 	if r.Reads() || r.ID.Seq != 0 || r.mark != unmarked || c.NoResend {
 		return true

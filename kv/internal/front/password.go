@@ -39,7 +39,7 @@ func (d *digest) among(all []digest) bool {
 }
 
 // authenticate handles AUTH, and returns its reply. A wrong password leaves the connection as it was, as in Redis. A
-// front without a password accepts any.
+// server without a password accepts any.
 func (c *conn) authenticate(user, password []byte) []byte {
 	if c.front.Passwords != nil {
 		given := digest(sha256.Sum256(password))
@@ -102,8 +102,9 @@ func (f *Front) evictInTurn(due []evictee, emptied <-chan struct{}) {
 	}
 }
 
-// seeOut ends an evicted connection as a shutdown would: between two pipelines, after answering every command that was
-// read. So a client that reconnects repeats nothing. A client that is still sending at the deadline is cut off.
+// seeOut ends a connection whose password was withdrawn, as a shutdown would: between two pipelines, after answering
+// every command that was read. So a client that reconnects repeats nothing. A client that is still sending at the
+// deadline is cut off.
 func (c *conn) seeOut(deadline time.Time) {
 	limit := time.After(time.Until(deadline))
 	for ticks := time.Tick(wakeEvery); ; {

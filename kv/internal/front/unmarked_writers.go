@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// The list of unmarked writers has at most maxWriters entries, and keeps each for writerLife after its last write.
+	// The list of clients that might resend their writes has at most maxWriters entries, and keeps each for writerLife
+	// after its last write.
 	maxWriters, writerLife = 64, time.Hour
 	// noteEvery is how often one connection updates the list at most, so that a busy one does not contend for its
 	// mutex.
@@ -30,7 +31,8 @@ type UnmarkedWriter struct {
 	Last             time.Time
 }
 
-// unmarkedWriters lists the clients that send unmarked writes (mark.go), whether or not those are refused.
+// unmarkedWriters lists the clients whose writes do not show that they are first attempts (mark.go), whether or not
+// those writes are refused.
 type unmarkedWriters struct {
 	mu   sync.Mutex
 	last map[UnmarkedWriter]time.Time // The keys have no time.
@@ -60,8 +62,8 @@ func (c *conn) noteUnmarkedWrite() {
 	}
 }
 
-// hearOfUnmarkedWriter handles CLUSTER UNMARKED machine library seconds. With that command, a proxy reports that a
-// client sent it an unmarked write that many seconds ago.
+// hearOfUnmarkedWriter handles CLUSTER UNMARKED machine library seconds. With that command, a proxy reports that, so
+// many seconds ago, a client sent it a write that was not marked as a first attempt.
 func (f *Front) hearOfUnmarkedWriter(machine, library, seconds []byte) (reply []byte) {
 	age, ok := resp.ParseUint(seconds)
 	if !ok || age > uint64(writerLife/time.Second) {
