@@ -87,8 +87,9 @@ func migrateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// Ask only if the migration would delete the mirror backend that a rollback needs. Every release has flat,
-			// so a host on flat needs none. A mirror that is the target of a migration is not one either.
+			// Ask only if the migration would delete the copy on the old backend that a rollback needs. Every release
+			// has the flat backend, so a host on flat needs no such copy. A second backend that is the target of an
+			// unfinished migration is not such a copy either.
 			s := report.Storage
 			wayBack := s.Authority != "flat" && (s.Mirror == "flat" || s.Mirror != "" && s.Mirror != s.Target)
 			if wayBack && !yes && !slices.Contains([]string{s.Authority, s.Mirror, s.Target}, to) && slices.Contains(report.Backends, to) {
@@ -182,8 +183,8 @@ func printFormats(w io.Writer, hosts []fleet.HostStatus) {
 	}
 }
 
-// confirmDeletion asks whether to delete a host's mirror backend. It asks on standard error, so that --json prints only
-// JSON.
+// confirmDeletion asks whether to delete the second backend that gets a copy of a host's writes (the mirror). It asks
+// on standard error, so that --json prints only JSON.
 func confirmDeletion(ctx context.Context, cmd *cobra.Command, id afloat.HostID, mirror string) error {
 	return operator{cmd: cmd, out: cmd.ErrOrStderr()}.confirm(ctx, fmt.Sprintf(
 		"Without its mirror, host %d's way back to %s is a whole new copy of its store. Delete the mirror?", id, mirror))

@@ -166,9 +166,10 @@ Once a commit has deleted the mirror it is refused.`,
 		Example: "  afloat store rollback --data /var/lib/afloat/store",
 	}
 	to := cmd.Flags().String("to", "flat", "the `backend` to go back to")
-	// --allow-stale lets a host roll back onto a mirror backend that is behind, and does not affect speed. It is off by
-	// default because the host's replicas must then catch up before they vote, so using it on every host at once leaves
-	// no voter. Use it on a minority of each group, if the new program cannot run. See journal/design/stale-take-up.md.
+	// --allow-stale lets a host roll back onto its copy on the old backend although that lacks recent writes, and does
+	// not affect speed. It is off by default because the host's replicas must then catch up before they vote, so using
+	// it on every host at once leaves no voter. Use it on a minority of each group, if the new program cannot run. See
+	// journal/design/stale-take-up.md.
 	allowStale := cmd.Flags().Bool("allow-stale", false, "go back even if the replicas may then lack acknowledged writes")
 	return offline(cmd, func(c afloat.Config) error {
 		if err := actAsOwner(c.Dir); err != nil {
@@ -217,9 +218,9 @@ healthy and no group was recovered. To save it first, use "afloat store export -
 if that fails, copy its folder. If the store keeps several, both commands need --which.`,
 		Example: "  afloat store discard --data /var/lib/afloat/store --lose-writes",
 	}
-	// --lose-writes allows freeing the space of the kept backend, which was not measured. It is off by default because
-	// that backend may hold the last copy of a write. Use it when the fleet is healthy and no group was recovered, or
-	// after an export. See journal/design/stale-take-up.md.
+	// --lose-writes allows freeing the space of a former backend whose files were kept after a rollback; the gain was
+	// not measured. It is off by default because that backend may hold the last copy of a write. Use it when the fleet
+	// is healthy and no group was recovered, or after an export. See journal/design/stale-take-up.md.
 	sure := cmd.Flags().Bool("lose-writes", false, "accept the loss of any write that only the former authority holds")
 	which := whichFlag(cmd)
 	return offline(cmd, func(c afloat.Config) error {

@@ -100,8 +100,8 @@ func parseReleases(pairs []string) ([]supervise.Release, error) {
 	return releases, nil
 }
 
-// outlastSignals ignores further SIGTERMs, so that a second one does not cut a drain short. A host gets one from
-// whoever stops its process group, and another from its supervisor.
+// outlastSignals ignores further SIGTERMs, so that a second one does not interrupt the transfer of the host's
+// leaderships. A host gets one from whoever stops its process group, and another from its supervisor.
 func outlastSignals() (undo func()) {
 	ignored := make(chan os.Signal, 1)
 	signal.Notify(ignored, syscall.SIGTERM)

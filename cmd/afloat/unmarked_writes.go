@@ -59,7 +59,7 @@ const strictDoorsWarning = "warning: unlike those of 4e5f285d, this build's door
 	"A door inside a host changes with it, and any other when it is upgraded. Wrap the clients first (docs/reference/redis.md), " +
 	"or set " + local.UnmarkedWritesEnv + "=allow for hosts and doors; `afloat status` then lists those that are left."
 
-// printUnmarkedWriters adds the clients that have sent unmarked writes to the summary of status.
+// printUnmarkedWriters adds the clients that have sent writes that might be applied twice to the summary of status.
 func printUnmarkedWriters(w io.Writer, clients []fleet.UnsafeClient) {
 	const shown = 10
 	if len(clients) == 0 {

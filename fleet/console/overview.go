@@ -127,8 +127,8 @@ func (c course) tile(h *fleet.HostStatus) tile {
 	return t
 }
 
-// resting returns the stage of a host that is not being worked on. A rollout changes the release first, and a rollback
-// changes the backend first.
+// resting returns the colour category of a host that is not being worked on. A rollout changes the release first, and a
+// rollback changes the backend first.
 func (c course) resting(h *fleet.HostStatus) stage {
 	release, backend := h.Runs(c.goal), h.Authority == c.goal.Backend
 	switch {

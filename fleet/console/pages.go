@@ -57,7 +57,7 @@ func (c *console) host(ctx context.Context, id uint64) (any, error) {
 }
 
 func rowOf(g afloat.GroupStatus) replicaRow {
-	// Only a leader fills in its members' standings.
+	// Only a leader fills in whether its members' disks are known to be current.
 	unreliable := func(m afloat.MemberStatus) bool { return m.Standing != "" && !m.Healthy }
 	row := replicaRow{GroupStatus: g}
 	switch {

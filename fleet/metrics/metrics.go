@@ -190,8 +190,8 @@ func (s scrape) peers(peers []afloat.PeerStatus) {
 	s.counter("peer_dropped_messages_total", "Messages dropped because a peer was away or slow.", float64(sum.MessagesDropped))
 }
 
-// identity exports whether the store is accepted, and whether the host has met hosts of another cluster or replicas of
-// another history.
+// identity exports whether an operator has confirmed that the store is on its intended volume, and whether the host has
+// met hosts of another cluster or replicas of another history.
 func (s scrape) identity(h *afloat.HostStatus) {
 	s.gauge("store_accepted", "1 if an operator has accepted the store.", truth(h.Accepted))
 	s.gauge("replicas_awaiting_acceptance", "Replicas that wait until the stores of other hosts are accepted.", float64(h.Replicas.Waiting))

@@ -31,7 +31,7 @@ const requestTime = 90 * time.Second
 
 // Server has the address and credentials of an S3 server.
 type Server struct {
-	// Endpoint is its URL, such as https://s3.eu-west-1.amazonaws.com. It has no default.
+	// Endpoint is the server's URL, such as https://s3.eu-west-1.amazonaws.com. It has no default.
 	Endpoint string
 	// Region is us-east-1 by default.
 	Region                             string

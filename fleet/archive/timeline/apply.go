@@ -23,7 +23,8 @@ import (
 type Job struct {
 	Files
 	Out string `json:"out"`
-	// Programs, unless it is empty, lists the only programs that may run the job, as in [Cut].
+	// Programs, unless it is empty, lists the only programs that may run the job: those that the fleet was running. See
+	// [Cut.Programs].
 	Programs []string `json:"programs,omitempty"`
 }
 
@@ -136,9 +137,9 @@ func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) boo
 	return c.save()
 }
 
-// Backup applies all remaining log entries, and returns the copy's cut (restore point) as a backup that can be
-// restored. The backup is valid until the copy is changed or closed. Its id comes from the cut, and does not depend on
-// the bytes that the state machines write.
+// Backup applies all remaining log entries, and returns the restore point that the copy holds as a backup that can be
+// restored. The backup is valid until the copy is changed or closed. Its id comes from that restore point, and does not
+// depend on the bytes that the state machines write.
 func (c *Copy) Backup(ctx context.Context, apply Applier) (*archive.Backup, error) {
 	if err := c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > 0 }); err != nil {
 		return nil, err

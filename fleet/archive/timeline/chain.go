@@ -12,13 +12,14 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// ErrEmpty means that an archive has no cut (restore point) that can be restored.
+// ErrEmpty means that an archive has no usable restore point (cut).
 var ErrEmpty = errors.New("there is no cut that can be restored")
 
 // readsAtOnce is how many objects are read ahead.
 const readsAtOnce = 8
 
-// Last returns an archive's last cut, or nil if it has none. For a fenced archive that is the fence: see [Fence].
+// Last returns an archive's last restore point (cut), or nil if it has none. If the archive was closed by a standby's
+// promotion, that is the closing record: see [Fence].
 func Last(ctx context.Context, store Store) (*Cut, error) {
 	number, err := lastNumber(ctx, store, nil)
 	if err != nil || number == 0 {
@@ -49,8 +50,8 @@ func lastNumber(ctx context.Context, store Store, known *Cut) (uint64, error) {
 	return 0, nil
 }
 
-// Newest returns the last cut (restore point) that can be restored. known is nil, or a cut that the caller has read
-// before. If the archive no longer reaches as far as known, Newest reports it as damaged.
+// Newest returns the last usable restore point (cut). known is nil, or a cut that the caller has read before. If the
+// archive no longer reaches as far as known, Newest reports it as damaged.
 func Newest(ctx context.Context, store Store, known *Cut) (*Cut, error) {
 	number, err := lastNumber(ctx, store, known)
 	if err != nil {
@@ -68,8 +69,8 @@ func Newest(ctx context.Context, store Store, known *Cut) (*Cut, error) {
 	return last, err
 }
 
-// Before returns the last restorable cut whose time is not after at. If at is zero, it returns the last restorable cut
-// of all.
+// Before returns the last usable restore point (cut) whose time is not after at. If at is zero, it returns the last
+// usable one of all.
 func Before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
 	last, err := Last(ctx, store)
 	if err != nil {
@@ -80,7 +81,7 @@ func Before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
 	return last.before(ctx, store, at)
 }
 
-// before is Before for the archive that ends with this cut (restore point).
+// before returns the last usable restore point whose time is not after at, in the archive that ends with c.
 func (c *Cut) before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
 	found := c
 	if !at.IsZero() && c.Time.After(at) {
@@ -116,8 +117,8 @@ func (c *Cut) before(ctx context.Context, store Store, at time.Time) (*Cut, erro
 	return found, nil
 }
 
-// walk visits the cuts numbered after+1 to upTo in order, and checks the chain of hashes between them. previous is the
-// hash of the cut numbered after, or "" if that is unknown. It returns the hash of the last cut (restore point).
+// walk visits the restore points (cuts) numbered after+1 to upTo in order, and checks the chain of hashes between them.
+// previous is the hash of the cut numbered after, or "" if that is unknown. It returns the hash of the last cut.
 func walk(ctx context.Context, store Store, after uint64, previous string, upTo uint64, visit func(*Cut) error) (string, error) {
 	err := readAhead(ctx, int(upTo-after), func(ctx context.Context, i int) (*Cut, error) { return ReadCut(ctx, store, after+1+uint64(i)) }, func(c *Cut) error {
 		if previous != "" && c.Previous != previous {
@@ -214,8 +215,9 @@ func CheckExclusive(ctx context.Context, store Store) error {
 	return fmt.Errorf("write to %s: %w", store, err)
 }
 
-// Floor returns the number of the oldest cut to keep, so that the archive which ends with last can be restored to any
-// time within keep. It also keeps at least leastCuts cuts, so that a clock which jumps ahead prunes nothing early.
+// Floor returns the number of the oldest restore point (cut) to keep, so that the archive which ends with last can be
+// restored to any time within keep. It also keeps at least leastCuts cuts, so that a clock which jumps ahead prunes
+// nothing early.
 func Floor(ctx context.Context, store Store, last *Cut, keep time.Duration, leastCuts uint64) (uint64, error) {
 	if last.Number <= last.Oldest+leastCuts {
 		return last.Oldest, nil

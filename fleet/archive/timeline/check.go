@@ -13,12 +13,13 @@ import (
 
 // Summary describes an archive that [Check] has found intact.
 type Summary struct {
-	// First and Last are the first and the last cut (restore point) that can be restored, and Cuts is how many can.
+	// First and Last are the first and the last usable restore point, and Cuts is how many are usable.
 	First, Last *Cut
 	Cuts        int
-	// Uneven, unless it is nil, is the last cut after Last in which some groups had no quorum: see [Cut.Behind].
+	// Uneven, unless it is nil, is the last restore point after Last in which some groups had no quorum: see
+	// [Cut.Behind].
 	Uneven *Cut
-	// LongestGap is the longest time between two consecutive restorable cuts.
+	// LongestGap is the longest time between two consecutive usable restore points.
 	LongestGap time.Duration
 	Objects    int
 	Bytes      int64
@@ -26,13 +27,13 @@ type Summary struct {
 	Keys   []string
 	Clear  bool
 	Fenced bool
-	// Opened means that the last cut's snapshots and entries were read too, as a restore would.
+	// Opened means that the last restore point's snapshots and entries were read too, as a restore would.
 	Opened bool
 }
 
-// Check reads every object that any cut needs, and verifies it against the chain of hashes. That needs no key. If
-// opener is not nil, or the last cut (restore point) is not encrypted, it also reads that cut as a restore would, and
-// checks that each group's entries lead from its snapshot to the cut.
+// Check reads every object that any restore point (cut) needs, and verifies it against the chain of hashes. That needs
+// no key. If opener is not nil, or the last cut is not encrypted, it also reads that cut as a restore would, and checks
+// that each group's entries lead from its snapshot to the cut.
 func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, error) {
 	var s Summary
 	last, err := Last(ctx, store)

@@ -36,10 +36,11 @@ const (
 // errStaleCopy means that a copy cannot be updated, and must be rebuilt from the archive.
 var errStaleCopy = errors.New("the local copy cannot be used")
 
-// Copy is a local, unencrypted folder that holds every group as of one cut, as a snapshot and the log that follows it.
+// Copy is a local, unencrypted folder that holds every group as of one restore point of an archive, as a snapshot and
+// the log that follows it.
 //
-// It can be rebuilt from the archive, and so is never synced. Its list of contents has a hash of each file, and is replaced last. After
-// any error the Copy must be closed, and can then be opened again.
+// It can be rebuilt from the archive, and so is never synced. Its list of contents has a hash of each file, and is
+// replaced last. After any error the Copy must be closed, and can then be opened again.
 type Copy struct {
 	dir  string
 	lock io.Closer
@@ -51,12 +52,12 @@ type Copy struct {
 }
 
 type contents struct {
-	// Cut is nil in an empty copy.
+	// Cut is the restore point that the copy holds, or nil if the copy is empty.
 	Cut    *Cut                      `json:"cut"`
 	Hash   string                    `json:"hash"`
 	Groups map[afloat.GroupID]*Files `json:"groups"`
 	Named  uint64                    `json:"named"`
-	// Promoted means that the cut (restore point) is being put into service, so a standby must no longer update the
+	// Promoted means that the copy's restore point is being put into service, so a standby must no longer update the
 	// copy.
 	Promoted bool `json:"promoted,omitempty"`
 }
@@ -159,8 +160,9 @@ func (c *Copy) ForgetIfDamaged() error {
 	return err
 }
 
-// Update brings the copy to target, which must be restorable. It reads only what is new, unless the copy is at a later
-// cut, is from another archive, or is older than target's snapshots. If it fails, the folder keeps its previous cut.
+// Update brings the copy to the restore point (cut) target, which must be usable. It reads only what is new, unless the
+// copy is at a later cut, is from another archive, or is older than target's snapshots. If it fails, the folder keeps
+// its previous cut.
 func (c *Copy) Update(ctx context.Context, store Store, opener archive.Opener, target *Cut) error {
 	if c.Cut != nil && c.Cut.Hash == target.Hash {
 		return nil

@@ -23,7 +23,7 @@ const format = 1
 var (
 	// ErrDamaged means that an object is missing or has changed. The error names it.
 	ErrDamaged = errors.New("the archive is damaged")
-	// ErrFenced means that a standby was promoted from the archive, so that the archive accepts no more cuts.
+	// ErrFenced means that a standby was promoted from the archive, so that the archive accepts no more restore points.
 	ErrFenced = errors.New("a standby was promoted from this archive, so it takes no more cuts")
 )
 
@@ -34,53 +34,55 @@ type Cut struct {
 	// Number is 1 for an archive's first cut (restore point). Previous is the Hash of the cut before.
 	Number   uint64 `json:"number"`
 	Previous string `json:"previous,omitempty"`
-	// Time is the instant, by the archiver's clock. It rises from cut to cut.
+	// Time is the instant of this restore point, by the archiver's clock. It is later than that of the previous one.
 	Time time.Time `json:"time"`
-	// Oldest is the first cut that pruning has left restorable.
+	// Oldest is the number of the first restore point that pruning has left usable.
 	Oldest uint64 `json:"oldest"`
-	// Fence means that this record is not a real cut, but marks the end of the archive.
+	// Fence means that this record is not a restore point. It closes the archive when a standby is promoted, so that
+	// the old fleet can add no more.
 	Fence bool `json:"fence,omitempty"`
 
 	Cluster   string           `json:"cluster"`
 	ClusterID afloat.ClusterID `json:"cluster_id"`
-	// Backend and Directory are as in a backup's manifest.
+	// Backend is the storage engine on which a restore creates the stores, and Directory is the encoded fleet
+	// directory, both as in a backup's manifest.
 	Backend   string          `json:"backend,omitempty"`
 	Directory json.RawMessage `json:"directory,omitempty"`
-	// Programs has the release and build of each program that was serving, and was not on probation. Only those
-	// programs are known to compute the fleet's state correctly.
+	// Programs has the release and build of each program that was serving, and had been verified if it was new. Only
+	// those programs are known to compute the fleet's state correctly.
 	Programs []string `json:"programs,omitempty"`
 	// Groups are in the order of their ids.
 	Groups []Group `json:"groups,omitempty"`
-	// Behind lists the groups that had no quorum, and so keep their positions from the previous cut. A cut (restore
-	// point) with such groups is not consistent. LastInStep is then the number of the last cut in which no group was
+	// Behind lists the groups that had no quorum, and so keep their positions from the previous restore point (cut). A
+	// cut with such groups is not consistent. LastInStep is then the number of the last cut in which no group was
 	// behind.
 	Behind     []afloat.GroupID `json:"behind,omitempty"`
 	LastInStep uint64           `json:"last_in_step,omitempty"`
 
-	// Log has the objects with each group's entries since the previous cut. Snapshots has the objects with the
-	// snapshots that were finished since then. Keys are the public keys that both are encrypted to.
+	// Log has the objects with each group's entries since the previous restore point. Snapshots has the objects with
+	// the snapshots that were finished since then. Keys are the public keys that both are encrypted to.
 	Log       []Object `json:"log,omitempty"`
 	Snapshots []Object `json:"snapshots,omitempty"`
 	Keys      []string `json:"keys,omitempty"`
 	// Renewal describes the last time that all groups were snapshotted.
 	Renewal Renewal `json:"renewal,omitzero"`
 
-	// Hash is the SHA-256 of the cut's object, in hexadecimal.
+	// Hash is the SHA-256 of this record as it is stored, in hexadecimal.
 	Hash string `json:"-"`
 }
 
-// Group is one group in a cut (restore point).
+// Group records where one group's log ended at a restore point (cut).
 type Group struct {
 	Group       afloat.GroupID     `json:"group"`
 	Incarnation afloat.Incarnation `json:"incarnation,string"`
-	// Index and Term name its last entry.
+	// Index and Term name the group's last entry at this restore point.
 	Index  uint64 `json:"index"`
 	Term   uint64 `json:"term"`
 	Voters int    `json:"voters"`
-	// Began is the number of the cut from which the archive has the group's log without a gap.
+	// Began is the number of the restore point from which the archive has the group's log without a gap.
 	Began uint64 `json:"began"`
-	// Base is the number of the cut that holds the group's last snapshot, or 0 if it has none since Began. That
-	// snapshot includes every entry up to the cut numbered Since, and perhaps more.
+	// Base is the number of the restore point (cut) that holds the group's last snapshot, or 0 if it has none since
+	// Began. That snapshot includes every entry up to the cut numbered Since, and perhaps more.
 	Base  uint64 `json:"base,omitempty"`
 	Since uint64 `json:"since,omitempty"`
 }
@@ -115,8 +117,8 @@ func numberIn(name string) (number uint64, ok bool) {
 	return number, err == nil
 }
 
-// Restorable reports whether the cut (restore point) is consistent, and every group has a snapshot. Snapshots are
-// missing in the archive's first cuts, and just after a group was added or had a gap in its log.
+// Restorable reports whether the fleet can be restored to this point: it is consistent, and every group has a snapshot.
+// Snapshots are missing in the archive's first cuts, and just after a group was added or had a gap in its log.
 func (c *Cut) Restorable() bool {
 	return !c.Fence && len(c.Behind) == 0 && !slices.ContainsFunc(c.Groups, func(g Group) bool { return g.Base == 0 })
 }
@@ -129,8 +131,8 @@ func (c *Cut) Find(group afloat.GroupID) *Group {
 	return nil
 }
 
-// needsAfter returns the number of the oldest cut that matters for restoring c or any later cut. Only the cuts after
-// that number, and the objects begun after that cut (restore point), are needed.
+// needsAfter returns the number of the oldest restore point (cut) that matters for restoring c or any later cut. Only
+// the cuts after that number, and the objects begun after that cut, are needed.
 func (c *Cut) needsAfter() uint64 {
 	after := c.Number
 	for i := range c.Groups {

@@ -53,7 +53,7 @@ type Pack struct {
 	failure error
 }
 
-// NewPack begins a pack for a cut (restore point) that follows the cut numbered after. If sealer is nil, the pack is
+// NewPack begins a set of objects for a restore point that follows the one numbered after. If sealer is nil, they are
 // not encrypted.
 func NewPack(store Store, sealer archive.Sealer, after uint64) *Pack {
 	return &Pack{store: store, sealer: sealer, after: after}
@@ -147,7 +147,7 @@ func (p *Pack) Finish(ctx context.Context) (objects []Object, bytes int64, err e
 	return p.objects, p.bytes, err
 }
 
-// part is a data object of some cut.
+// part is a stored object of log entries or snapshots, with the number of the restore point (cut) that lists it.
 type part struct {
 	Object
 	cut  uint64

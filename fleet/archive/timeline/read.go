@@ -49,7 +49,7 @@ type progress struct {
 	bytes int64
 }
 
-// read brings a sink up to the cut target. from is the cut that the sink already has, or nil.
+// read brings a sink up to the restore point target. from is the restore point that the sink already has, or nil.
 func read(ctx context.Context, store Store, opener archive.Opener, from, target *Cut, to sink) error {
 	if len(target.Behind) > 0 {
 		return fmt.Errorf("%w: in %s, group %d had no quorum and is behind the others; cut %d is the last of one instant", ErrEmpty, target, target.Behind[0], target.LastInStep)

@@ -29,7 +29,7 @@ type callers struct {
 	mu     sync.Mutex
 	lines  []caller // oldest first
 	closed bool
-	// stopBy is zero unless the predecessors have been asked to stop.
+	// stopBy is zero unless the proxy's earlier processes have been asked to stop.
 	stopBy time.Time
 }
 
@@ -38,8 +38,8 @@ type caller struct {
 	as   handoff.Kind
 }
 
-// add registers a caller, and reports false if hangUp has been called. A predecessor that calls while the proxy is
-// stopping is asked to stop too.
+// add registers a caller, and reports false if hangUp has been called. An earlier proxy process that calls while the
+// proxy is stopping is asked to stop too.
 func (c *callers) add(line *handoff.Line, as handoff.Kind) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -58,7 +58,7 @@ func (c *callers) remove(line *handoff.Line) {
 	c.lines = slices.DeleteFunc(c.lines, func(have caller) bool { return have.line == line })
 }
 
-// hangUp closes every caller's line, and makes add refuse new ones.
+// hangUp closes the Unix connection of every calling process, and makes add refuse new ones.
 func (c *callers) hangUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -82,8 +82,8 @@ func (c *callers) stopPredecessors() {
 	}
 }
 
-// awaitPredecessors waits until the predecessors that were asked to stop have exited, or StopTime has passed. Otherwise
-// a service manager would kill them when the supervisor exits.
+// awaitPredecessors waits until the proxy's earlier processes that were asked to stop have exited, or StopTime has
+// passed. Otherwise a service manager would kill them when the supervisor exits.
 func (c *callers) awaitPredecessors() {
 	waits := func() bool {
 		c.mu.Lock()
@@ -95,7 +95,7 @@ func (c *callers) awaitPredecessors() {
 	}
 }
 
-// recipient returns the line to the host that connected last, or nil.
+// recipient returns the Unix connection to the host that connected last, or nil.
 func (c *callers) recipient() *handoff.Line {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -114,8 +114,8 @@ func (c *callers) deserted() bool {
 	return !c.closed && !slices.ContainsFunc(c.lines, func(have caller) bool { return have.as != callPredecessor })
 }
 
-// giveDirect passes a marked connection to the host, and closes this process's descriptor. If no host receives it, the
-// connection is thereby closed, and its client tries another host.
+// giveDirect passes a connection from a kv.Client, which needs no proxy, to the host, and closes this process's
+// descriptor. If no host receives it, the connection is thereby closed, and its client tries another host.
 func (c *callers) giveDirect(conn socket) {
 	defer conn.Close()
 	if line := c.recipient(); line != nil {

@@ -26,8 +26,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/handoff"
 )
 
-// These are the kinds of message on a line. Processes of different builds exchange them, so a value never changes its
-// meaning. Unknown kinds are ignored.
+// These are the kinds of message on a Unix connection to the proxy. Processes of different builds exchange them, so a
+// value never changes its meaning. Unknown kinds are ignored.
 const (
 	// A caller's first message is one of these, and says who is calling.
 	callHost        handoff.Kind = 'H'
@@ -41,8 +41,8 @@ const (
 	askStop    handoff.Kind = 'x'
 	giveDirect handoff.Kind = 'd' // a marked connection
 
-	// In an upgrade, the proxy sends its successor the listeners, and then sayBequest. The successor answers sayReady,
-	// and then receives sayGo and the connections.
+	// In an upgrade, the proxy sends its successor the listeners, and then its state (sayBequest). The successor
+	// answers sayReady, and then receives sayGo and the connections.
 	giveListener handoff.Kind = 'l' // the body names its purpose
 	sayBequest   handoff.Kind = 'b'
 	sayReady     handoff.Kind = 'r'
@@ -52,7 +52,7 @@ const (
 )
 
 const (
-	// sendTime is the timeout for sending to a process that does not read its line, as when it is frozen.
+	// sendTime is the timeout for sending to a process that does not read its Unix connection, as when it is frozen.
 	sendTime = time.Second
 	// startTime is how long the proxy's process may take to start.
 	startTime = 20 * time.Second
@@ -85,7 +85,8 @@ func callBy(dial func(string) (*handoff.Line, error), name string, as handoff.Ki
 	return line, nil
 }
 
-// listen passes each message on a line to take, until the line or ctx ends. It closes the line.
+// listen passes each message on a Unix connection (line) to take, until that connection or ctx ends. It closes the
+// connection.
 func listen(ctx context.Context, line *handoff.Line, take func(handoff.Message)) {
 	defer line.Close()
 	defer context.AfterFunc(ctx, func() { _ = line.Close() })()

@@ -24,8 +24,8 @@ type DoorOptions struct {
 	Door kv.DoorOptions
 	// Listen is the address for clients.
 	Listen string
-	// Name, from [Name], attaches the proxy to a host, which then gets the marked connections. A proxy without a name
-	// is standalone, and serves those connections itself.
+	// Name, from [Name], attaches the proxy to a host, which then gets the connections from kv.Clients directly. A
+	// proxy without a name is standalone, and serves those connections itself.
 	Name string
 	// Attended makes the proxy stop once its host and its supervisor are both gone.
 	Attended bool

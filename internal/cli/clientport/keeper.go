@@ -152,8 +152,8 @@ func (k *Keeper) Release() {
 // Stop stops the proxy, and returns once it has answered the requests that it has read, and has exited. It kills a
 // proxy that takes too long.
 func (k *Keeper) Stop() {
-	// Connect again, since a successor may be taking over. The new line also keeps an attended proxy from stopping
-	// before it is asked to.
+	// Connect again, since a successor may be taking over. The new connection also keeps the proxy from concluding that
+	// its supervisor is gone, and so from stopping before it is asked to.
 	line, err := call(k.Name, callSupervisor)
 	k.pid.Store(k.releaseAndTellPID())
 	late := time.AfterFunc(StopTime+sendTime, func() {

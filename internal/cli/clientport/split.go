@@ -37,9 +37,9 @@ const (
 	toHost
 )
 
-// classify chooses a destination from the bytes that have arrived so far. It searches a TLS ClientHello for the mark
-// without parsing it. That is safe, since a caller that puts the mark in the wrong place only reaches the host, which
-// requires the same credential as the proxy.
+// classify chooses a destination from the bytes that have arrived so far. It searches a TLS ClientHello for kv.Client's
+// identifying bytes (the mark) without parsing it. That is safe, since a caller that puts the mark in the wrong place
+// only reaches the host, which requires the same credential as the proxy.
 func classify(first []byte) destination {
 	switch {
 	case bytes.HasPrefix(first, []byte(kv.DirectMark)):

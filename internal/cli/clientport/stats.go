@@ -17,7 +17,8 @@ func (p *Port) Connections() int {
 	return p.lastDoorStats().Connections + p.Door.Local.Stats().Connections
 }
 
-// UnmarkedWriters returns the unmarked writers that the proxy and the host have seen. It does not block.
+// UnmarkedWriters returns the clients that have sent the proxy or the host a write which might be applied twice. It
+// does not block.
 func (p *Port) UnmarkedWriters() []kv.UnmarkedWriter {
 	return slices.Concat(p.lastDoorStats().UnmarkedWriters, p.Door.Local.Stats().UnmarkedWriters)
 }

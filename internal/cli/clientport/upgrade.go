@@ -48,8 +48,8 @@ type upgrade struct {
 	cluster afloat.ClusterID
 }
 
-// awaitSuccessor starts a successor process for each request to upgrade, and returns the line to the first that becomes
-// ready. It returns nil once ctx has ended.
+// awaitSuccessor starts a successor process for each request to upgrade, and returns the Unix connection to the first
+// that becomes ready. It returns nil once ctx has ended.
 func (p *process) awaitSuccessor(ctx context.Context) *handoff.Line {
 	for {
 		var u upgrade
@@ -156,7 +156,8 @@ func (p *process) takeOver(ctx context.Context, predecessor *handoff.Line, b beq
 			return fmt.Errorf("reach the hosts: %w", err)
 		}
 	}
-	// A predecessor that gives up kills this process before it closes the line. So if the line ends, the predecessor has died.
+	// A predecessor that gives up kills this process before it closes the Unix connection. So if that connection ends,
+	// the predecessor has died.
 	if predecessor.Send(sayReady, nil, nil, sendTime) == nil {
 		_, _ = predecessor.Receive()
 	}
@@ -204,7 +205,8 @@ func (p *process) passOn(kind handoff.Kind, state []byte, conn socket) error {
 func (p *process) handOver(ctx context.Context, inherited <-chan struct{}) {
 	p.callers.hangUp() // the callers reconnect, and reach the successor
 	go p.stopWithLastDoor(ctx)
-	// TLS connections cannot move. So close the line early, and the successor need not outlive this process.
+	// TLS connections cannot move. So close the Unix connection to the successor early, and the successor need not
+	// outlive this process.
 	if p.Door.TLS != nil {
 		go p.stopOnceOutdated(ctx)
 		<-inherited

@@ -60,7 +60,8 @@ type touch struct {
 	phase *Phase
 }
 
-// windows track the worst ten seconds of one phase, for all writes and for touched writes.
+// windows track the worst ten seconds of one phase, for all writes and for those to groups with a replica on a host
+// being worked on.
 type windows struct{ writes, touched worstWindow }
 
 // openSecond is a Second that is still being filled.
@@ -111,8 +112,8 @@ func (r *recorder) missedLook() {
 	r.report.MissedLooks++
 }
 
-// enter books the samples so far under the old situation, and switches to s. Unlike a poll, it gives the exact time of
-// the change.
+// enter adds the samples so far to the report under the previous phase of work on the fleet, and switches to the phase
+// s. Unlike a poll, it gives the exact time of the change.
 func (r *recorder) enter(s Situation, now time.Time) {
 	r.booking.Lock()
 	defer r.booking.Unlock()
@@ -175,7 +176,8 @@ func (r *recorder) bookUnder(name string, hosts []afloat.HostID, now time.Time) 
 }
 
 func (r *recorder) add(s sample, phase *Phase) {
-	// A write that outlasts the work on its group still belongs to that work.
+	// A write that is still in flight when a host of its group has been dealt with counts toward that phase all the
+	// same.
 	last := r.touches[s.group]
 	touched := last.phase != nil && !last.until.Before(s.due)
 	if touched {

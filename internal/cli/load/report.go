@@ -47,8 +47,8 @@ type Phase struct {
 	Writes  Histogram `json:"writes"`
 	// Touched are the writes to groups with a replica on a host being worked on.
 	Touched Histogram `json:"touched"`
-	// WorstP99 and WorstTouchedP99 are the p99 of Writes and of Touched in their worst ten seconds.
-	// In a merged report they are the worst generator's.
+	// WorstP99 and WorstTouchedP99 are the p99 in the worst ten seconds, of all writes and of those to groups on hosts
+	// being worked on. In a merged report they are the worst generator's.
 	WorstP99        Millis    `json:"worst_10s_p99_ms"`
 	WorstTouchedP99 Millis    `json:"worst_10s_touched_p99_ms"`
 	Reads           Histogram `json:"reads"`

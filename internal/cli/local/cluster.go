@@ -49,7 +49,7 @@ type Options struct {
 	// Releases are installed on every host: see [FindReleases] and [Build].
 	Releases []supervise.Release
 	// Release is the release to start on. The default is the first of Releases. A cluster that is created on [New] is
-	// committed, as if it had been rolled.
+	// committed to that release, as after a finished rollout.
 	Release string
 	// BasePort plus a host's id is its client port. With 0, free ports are found.
 	BasePort int
@@ -76,9 +76,9 @@ type Cluster struct {
 	client *fleet.Client
 }
 
-// Up starts a cluster, and returns when every group has a leader. If Dir holds
-// one already, that is started again, with each host on its last release. If Up
-// fails, it leaves running only what was running before, unless the hosts wait to be vouched for.
+// Up starts a cluster, and returns when every group has a leader. If Dir holds one already, that is started again, with
+// each host on its last release. If Up fails, it leaves running only what was running before, unless the hosts wait for
+// an operator to declare their disks current.
 func Up(ctx context.Context, o Options) (*Cluster, error) {
 	c, err := Open(o.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -167,7 +167,7 @@ func (c *Cluster) initOnce(ctx context.Context) error {
 var errUnproven = errors.New("the machine has rebooted, or the folder is a copy, and groups of fewer than three replicas cannot tell whether their disks are old")
 
 // outvotesOldDisks reports whether the groups have enough replicas to serve after a reboot, without an operator
-// vouching for their disks.
+// declaring their disks current.
 func (c *Cluster) outvotesOldDisks() bool { return cmp.Or(c.Spec().Replicas, c.setup.Founders) >= 3 }
 
 // Open finds the cluster in a folder, whether or not its hosts are running.
@@ -220,7 +220,8 @@ func Create(o Options) (*Cluster, error) {
 }
 
 func layOut(dir string, s setup, o Options) (*Cluster, error) {
-	// A random name keeps this cluster's hosts and watermarks apart from those of any other cluster.
+	// A random name keeps this cluster's hosts, and their in-memory records of how far they have synced (watermarks),
+	// apart from those of any other cluster.
 	spec := fleet.Cluster{Name: "local-" + strings.ToLower(rand.Text()[:10]), Groups: cmp.Or(o.Groups, 64), Replicas: o.Replicas}
 	spec.Placement.Policy = o.Policy
 	spec.FirstRollout = &fleet.Ends{From: fleet.Goal{Release: Old, Backend: "flat"}, To: fleet.Goal{Release: New, Backend: "pebble"}}
@@ -324,8 +325,8 @@ func (c *Cluster) enlist(zone string) (afloat.HostID, error) {
 	return id, spec.Save(c.File())
 }
 
-// Down stops every host and proxy, and removes the hosts' watermarks. The stores stay, so a later Up sees the same
-// state as after a reboot.
+// Down stops every host and proxy, and removes the hosts' in-memory records of how far they have synced (watermarks).
+// The stores stay, so a later Up sees the same state as after a reboot.
 func (c *Cluster) Down(ctx context.Context) error {
 	if err := c.takeDown(ctx, c.Hosts()); err != nil {
 		return err
@@ -341,8 +342,8 @@ func (c *Cluster) Down(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// DownForNow is Down for a cluster that may be started again. It keeps the watermarks if, without them, an operator
-// would have to vouch for the disks.
+// DownForNow is Down for a cluster that may be started again. It keeps the hosts' in-memory records of how far they
+// have synced, if without them an operator would have to declare the disks current.
 func (c *Cluster) DownForNow(ctx context.Context) error {
 	if c.outvotesOldDisks() {
 		return c.Down(ctx)

@@ -70,8 +70,8 @@ func (c *Cluster) Start(ctx context.Context, id afloat.HostID, release string) e
 	return fmt.Errorf("%w\nHost %d serves again, on release %s", err, id, c.Release(id))
 }
 
-// AwaitCaughtUp waits until each of a host's replicas is proven and knows a leader. That needs a quorum of the other
-// hosts. If the host exits, the error has the reason from its log.
+// AwaitCaughtUp waits until each of a host's replicas knows a leader, and is known not to be on an old disk. That needs
+// a quorum of the other hosts. If the host exits, the error has the reason from its log.
 func (c *Cluster) AwaitCaughtUp(ctx context.Context, id afloat.HostID) error {
 	for {
 		report, err := c.Fleet().Report(ctx, id)
@@ -275,8 +275,8 @@ func (c *Cluster) Signal(id afloat.HostID, sig syscall.Signal) error {
 	return syscall.Kill(pid, sig)
 }
 
-// Stop drains a host, and returns once it has exited. It does nothing if the host is down. The host's proxy keeps
-// serving.
+// Stop has a host transfer its leaderships and exit, and returns once it is gone. It does nothing if the host is down.
+// The host's proxy keeps serving.
 func (c *Cluster) Stop(ctx context.Context, id afloat.HostID) error {
 	return c.end(ctx, id, syscall.SIGTERM, syscall.SIGCONT)
 }

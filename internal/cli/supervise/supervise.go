@@ -48,7 +48,8 @@ type Options struct {
 	// UpTimeout is how long a new release is on trial: by then it must have come up,
 	// and not have crashed. The default is 2 minutes.
 	UpTimeout time.Duration
-	// StopTimeout is how long a host has to drain before it is killed. The default is 1 minute.
+	// StopTimeout is how long a host has to transfer its leaderships and exit before it is killed. The default is 1
+	// minute.
 	StopTimeout time.Duration
 	Logger      *slog.Logger
 
