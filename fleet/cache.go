@@ -34,10 +34,10 @@ func readCache(config afloat.Config) cachedCopy {
 	return cachedCopy{}
 }
 
-// loadCache passes on for adoption the copy of the fleet directory that the open store has cached. That is usually the
-// same as early, which was read before the store was opened. A store that turns out to be old or damaged discards its
-// cached copy. That copy still came from the directory's log, and may be the only one left, so the copy that the host
-// started with (a.book) is used instead.
+// loadCache has the host start using the copy of the fleet directory that the open store has cached. That is usually
+// the same as early, which was read before the store was opened. A store that turns out to be old or damaged discards
+// its cached copy. That copy still came from the directory's log, and may be the only one left, so the copy that the
+// host started with (a.book) is used instead.
 func (a *Agent) loadCache(early cachedCopy) {
 	data, err := a.host.Storage().Note(cacheNote)
 	dir := early.dir

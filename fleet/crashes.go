@@ -59,8 +59,8 @@ func (r *roller) watch(report *Report) {
 	}
 }
 
-// crashed returns an error if the reports in s show a crash of a host that the rollout has already changed, and so
-// watches. A host that has a different store, or that someone put on another program, has not crashed. It is no longer
+// crashed returns an error if the reports in s show a crash of a host that the rollout has already changed (a watched
+// host). A host that has a different store, or that someone put on another program, has not crashed. It is no longer
 // watched, and is rolled again. Only a supervisor can tell a change of program from a crash, so with a restart command
 // such a change counts as a crash.
 func (r *roller) crashed(s *survey) error {

@@ -13,9 +13,9 @@ import (
 )
 
 // The healer, which is the controller for automatic repair, only borrows the fencing lock. It waits for an operator's
-// controller, yields to one that starts, and afterwards restores the lock's state as the last one had left. It has only
-// a host's certificate, which may move replicas only while a healer holds the lock, and only if the host holds a
-// replica of the fleet directory.
+// controller, yields to one that starts, and afterwards restores the lock's state as the last controller had left it.
+// It has only a host's certificate, which may move replicas only while a healer holds the lock, and only if the host
+// holds a replica of the fleet directory.
 
 // actionHeal is the action that the fencing lock shows while automatic repair holds it.
 const actionHeal = "automatic repair"

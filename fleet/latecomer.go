@@ -44,8 +44,8 @@ func (d *Directory) settledGoal(id afloat.HostID) Goal {
 }
 
 // isLate reports whether a host holds no replica and has missed a rollout, so that it should upgrade itself. A host
-// that runs a program which the fleet directory has never recorded is not, since an operator may be trying that program
-// out.
+// that runs a program which the fleet directory has never recorded does not count, since an operator may be trying that
+// program out.
 func (d *Directory) isLate(r *Report) bool {
 	goal := d.settledGoal(r.ID)
 	if goal == (Goal{}) || r.name() == goal.name() && settledOn(r.Storage, goal.Backend) && !d.leftBehind(r) && !d.keepsLeftMirror(r) {

@@ -56,7 +56,7 @@ func (l *lineage) follow(dir *Directory) {
 }
 
 // of reports whether a replica is known to have received no snapshot from a peer since the open rollout began
-// (original). If that is not known, teacher is the peer from which it last received a snapshot, or 0.
+// (original). Otherwise, teacher is the peer from which it last received a snapshot, or 0.
 func (l *lineage) of(g *afloat.GroupStatus) (original bool, teacher afloat.HostID) {
 	if settled := l.settled.Load(); settled != nil && (*settled)[g.Group] == g.Received {
 		return true, 0

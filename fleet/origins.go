@@ -107,7 +107,7 @@ func (a *Agent) publish(dir *Directory) {
 	nudge(a.news)
 }
 
-// offerChecked passes on for adoption the version of the fleet directory that publish has held back, unless it comes
+// offerChecked has the host start using the version of the fleet directory that publish has held back, unless it comes
 // from an unfinished forced recovery. Such a recovery applies uncommitted entries under the old incarnation. If the old
 // history continues after all, it gives the same version number to a different directory.
 func (a *Agent) offerChecked() {

@@ -11,9 +11,9 @@ import (
 
 // A host that starts on a new build during a forward rollout is on probation ([afloat.Config.Probation]) until the
 // controller has compared its replicas with those of other hosts. The host derives this from the directory before it
-// starts any replica, so a probation survives a crash or a lost disk. A record in the store records that the probation
-// has ended. If the note is lost, replicas whose state machine files remain are rebuilt from their peers. The
-// directory's group is exempt, since the controller depends on it.
+// starts any replica, so a probation survives a crash or a lost disk. The store records that the probation has ended.
+// If that record is lost, replicas whose state machine files remain are rebuilt from their peers. The directory's group
+// is exempt, since the controller depends on it.
 
 // probationNote is the key under which the store records whether this build's replicas have been compared with their
 // peers, and may therefore lead and answer.
