@@ -82,7 +82,8 @@ type (
 	MemberStatus = status.Member
 	// Role is a member's part in quorums: see [status.Role].
 	Role = status.Role
-	// Standing is how far a replica's disk is trusted: see [status.Standing].
+	// Standing says whether a replica's disk is known to be current, may be an old copy, or is known to be old or
+	// empty: see [status.Standing].
 	Standing = status.Standing
 	// Fitness says how good a leader a replica would be: see [status.Fitness].
 	Fitness = status.Fitness
@@ -211,12 +212,12 @@ var (
 	ErrStopped = replica.ErrStopped
 )
 
-// ErrNotAccepted refuses a new group, or a change of voters, in which no majority of the voters would be on accepted
-// stores. The error names the hosts. See [Host.Accept].
+// ErrNotAccepted refuses a new group, or a change of voters, unless a majority of the voters would be on stores that an
+// operator has confirmed to be on the right volume. The error names the hosts. See [Host.Accept].
 var ErrNotAccepted = raft.ErrNotAccepted
 
-// ErrUnconfirmed means that [Host.Accept] has accepted the store, but could not tell one of the host's groups,
-// because it hears no leader of that group. The group finds out once the host reaches its leader.
+// ErrUnconfirmed means that [Host.Accept] has recorded the store as the host's real one, but could not tell one of the
+// host's groups, because it hears no leader of that group. The group finds out once the host reaches its leader.
 var ErrUnconfirmed = errors.New("the store is accepted, but a group that has no leader here may not know of that yet")
 
 // ErrStateDamaged is how a state machine says that its own files cannot be used: see [statemachine.ErrDamaged].

@@ -15,17 +15,19 @@ import (
 
 // A starting host asks its peers whether they have seen a later state of its store, which would show the store to be an
 // old copy. The hosts that know this may be in none of the store's logs, and may not know the host's current address,
-// so it asks every host that it knows. It asks its keepers (see [Answers]) and the members of its groups directly. All
-// other hosts answer through relays, which are a few hosts that ask on its behalf, unless the relays fail: see
-// askTheRest.
+// so it asks every host that it knows.
+//
+// It directly asks the members of its groups, and the peers to which it regularly reports its store's progress (its
+// keepers). All other hosts answer through relays, which are a few hosts that ask on its behalf, unless the relays
+// fail: see askTheRest.
 
 const (
 	// longestAskPause bounds the wait before a silent host is asked again.
 	longestAskPause = time.Minute
 	// asksPerTimeout bounds how many silent hosts are asked again in an election timeout.
 	asksPerTimeout = 32
-	// relayPatience is the number of election timeouts without an answer through the relays, after which the host asks
-	// directly.
+	// relayPatience is how many election timeouts a starting host waits for answers through the hosts that ask the
+	// fleet on its behalf, before it asks directly.
 	relayPatience = 3
 )
 
@@ -45,12 +47,10 @@ type Answers struct {
 // hosts stay silent. See [EnoughWouldAnswer].
 const LargeFleet = runs.LargeFleet
 
-// EnoughWouldAnswer reports whether host would get enough [Answers] to resume after a reboot of the whole fleet.
-// others are all the hosts that it knows, peers are the members of its groups, and silent are the hosts that would
-// not reply.
-//
-// With two or more silent hosts, a true result holds only for groups at protocol level 3 whose silent learners, if
-// any, are all on standby.
+// EnoughWouldAnswer reports whether, after a reboot of the whole fleet, enough peers would tell host that its store is
+// no old copy for it to resume. others are all the hosts that it knows, peers are the members of its groups, and silent
+// are the hosts that would not reply. With two or more silent hosts, a true result holds only for groups at protocol
+// level 3 whose silent learners, if any, are all on standby.
 func EnoughWouldAnswer(host HostID, others, peers, silent []HostID) bool {
 	return !raft.Unanswered(silent).TooMany() || runs.WouldMeetFences(host, others, peers, silent)
 }
@@ -59,7 +59,8 @@ func EnoughWouldAnswer(host HostID, others, peers, silent []HostID) bool {
 type inquiry struct {
 	sync.Mutex
 	runs.Inquiry
-	// earlierBuild is closed once a host has answered whose build is too old to answer through relays.
+	// earlierBuild is closed once a host has answered whose build is so old that it must be asked directly, and not
+	// through another host.
 	earlierBuild     chan struct{}
 	meetEarlierBuild func()
 }
@@ -140,8 +141,9 @@ func askEach(ctx context.Context, peers []HostID, ask func(HostID)) error {
 }
 
 // askPeersAtStart starts asking the known hosts whether this store is an old copy, unless no replica could come to
-// serve from an old disk. It waits for the first answers only if a replica could serve at once. An unproven replica
-// needs no such wait, because it withholds its vote until enough hosts have answered: see [raft.Unanswered].
+// serve from an old disk. It waits for the first answers only if a replica could serve at once. A replica whose disk is
+// not known to be current needs no such wait, because it withholds its vote until enough hosts have answered: see
+// [raft.Unanswered].
 func (h *Host) askPeersAtStart() {
 	servesAtOnce, unproven := h.store.TakenOnTrust(), false
 	for _, l := range h.loops {
@@ -218,10 +220,10 @@ func (h *Host) takeAnswers(answers []runs.HostAnswer) {
 	h.amendInquiry(func(q *runs.Inquiry) { q.Take(answers...) })
 }
 
-// askTheRest collects, through the relays, the answers of the hosts that are not asked directly (those for which isNear
-// is false). While the relays bring no answers and a replica is waiting for some, it also asks a few of those hosts
-// directly in each election timeout. Once no replica waits, it stops using the relays, and asks the remaining silent
-// hosts only rarely.
+// askTheRest asks the hosts for which isNear is false whether this store is an old copy. It asks through the relays, a
+// few hosts that put the question on its behalf. While the relays bring no answers and a replica is waiting for some,
+// it also asks a few hosts directly in each election timeout. Once no replica waits, it stops using the relays, and
+// asks the remaining silent hosts only rarely.
 func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
 	ctx, leaveRelays := context.WithCancel(context.Background())
 	defer leaveRelays()
@@ -274,7 +276,8 @@ func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
 	}
 }
 
-// awaitsAnswers reports whether some replica withholds its vote until more hosts have answered.
+// awaitsAnswers reports whether some replica withholds its vote until more hosts have said whether this store is an old
+// copy.
 func (h *Host) awaitsAnswers(ctx context.Context) bool {
 	return slices.ContainsFunc(h.loops, func(l *loop) bool {
 		awaits, err := ask(ctx, l, func(s *replica.Shard) (bool, error) { return s.AwaitsAnswers(), nil })
@@ -282,8 +285,8 @@ func (h *Host) awaitsAnswers(ctx context.Context) bool {
 	})
 }
 
-// amendInquiry updates the inquiry, and passes the new state of the answers to every shard. If an answer has shown the
-// store to be an old copy, the shards have already been told so.
+// amendInquiry updates the record of which hosts have said whether this store is an old copy, and passes it to every
+// shard. If an answer has shown the store to be old, the shards have already been told so.
 func (h *Host) amendInquiry(amend func(*runs.Inquiry)) {
 	h.inquiry.Lock()
 	defer h.inquiry.Unlock()

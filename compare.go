@@ -11,8 +11,8 @@ import (
 
 // These errors are causes of [ErrStopped]. They concern one replica, so try the request on another host.
 var (
-	// ErrProbation refuses a read on a replica that is on probation, when the leader's build is too old to run the
-	// read in its place. See [Config.Probation].
+	// ErrProbation refuses a read on a replica whose new build is not yet trusted to answer, when the leader's build is
+	// too old to run the read in its place. See [Config.Probation].
 	ErrProbation = replica.ErrProbation
 	// ErrDiverged refuses every request after [Group.SetStateAside], until the replica has a peer's state.
 	ErrDiverged = replica.ErrDiverged
@@ -58,9 +58,9 @@ func (g *Group) SetStateAside(ctx context.Context, reason string) error {
 	return g.run(ctx, replica.SetStateAside(reason))
 }
 
-// Refill replaces a state that [Group.SetStateAside] has quarantined with that of one of the members in from, or of
-// any member if from is empty. Members that are on probation or have diverged are not used. It returns once the
-// replica serves again, and at once if nothing was quarantined.
+// Refill replaces a state that [Group.SetStateAside] has quarantined with that of one of the members in from, or of any
+// member if from is empty. It uses no member whose own state is quarantined, or whose new build is not trusted yet. It
+// returns once the replica serves again, and at once if nothing was quarantined.
 func (g *Group) Refill(ctx context.Context, from ...HostID) error {
 	return g.run(ctx, replica.Refill(slices.Clone(from)))
 }
@@ -72,13 +72,15 @@ func (h *Host) BeginProbation(ctx context.Context, kinds ...string) error {
 	return h.eachShard(ctx, func(s *replica.Shard) { s.BeginProbation(kinds) })
 }
 
-// EndProbation lets the replicas of the kinds in [Config.Probation] lead and answer.
+// EndProbation declares this build trusted, so that the replicas of the kinds in [Config.Probation] may lead and
+// answer.
 func (h *Host) EndProbation(ctx context.Context) error {
 	return h.eachShard(ctx, (*replica.Shard).EndProbation)
 }
 
-// SetProbation begins or ends probation for this one replica, as [Config.ProbationGroups] does at the start. A
-// replica whose whole kind is on probation stays on it.
+// SetProbation begins or ends this one replica's probation, in which it votes but neither leads nor answers from its
+// own state. [Config.ProbationGroups] does the same at the start. A replica whose whole kind is on probation stays on
+// it.
 func (g *Group) SetProbation(ctx context.Context, on bool) error {
 	return g.run(ctx, replica.SetProbation(on))
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/runs"
 )
 
-// fenceAttempts is how many times a fence tries the hosts that have not answered, before it fails.
+// fenceAttempts is how many times this host asks a silent peer to record its store's progress, before the promotion
+// that needs the record fails.
 const fenceAttempts = 3
 
 // fences runs the fences that this host's leaders request. In a fence, most hosts of a large fleet durably note how far
@@ -21,11 +22,12 @@ type fences struct {
 	// next, unless nil, is the fence that has been requested and has not begun.
 	next    *fence
 	running bool
-	// dead is the list from the latest call of [Host.CountAsDead].
+	// dead are the hosts that are declared gone for good, by the latest call of [Host.CountAsDead].
 	dead []HostID
 }
 
-// fence is the outcome of one fence. err is set before done is closed.
+// fence is the outcome of one round in which most hosts are asked to durably record this store's progress. err is set
+// before done is closed.
 type fence struct {
 	done chan struct{}
 	err  error
@@ -53,7 +55,8 @@ func (h *Host) CountAsDead(hosts ...HostID) {
 	h.fences.dead = slices.Clone(hosts)
 }
 
-// beginFence requests a fence, and returns a function that polls for its outcome. It implements [raft.Host.BeginFence].
+// beginFence requests that most hosts durably record this store's progress, as a leader needs before it promotes a
+// learner. It returns a function that polls for the outcome. It implements [raft.Host.BeginFence].
 func (h *Host) beginFence() raft.Fence {
 	if h.rostersToFence().Unfenced(func(HostID) bool { return false }) == nil {
 		return func() error { return nil }
@@ -86,13 +89,15 @@ func (h *Host) runFences() {
 	}
 }
 
-// rostersToFence returns the rosters that a fence must cover: those on record, and last the hosts that are known now.
+// rostersToFence returns the lists of hosts of each of which enough must record this store's progress before a
+// promotion: the lists on record, and last the hosts that are known now.
 func (h *Host) rostersToFence() runs.Rosters {
 	all, _ := h.rosters.current().With(h.transport.Known())
 	return all
 }
 
-// fence runs one fence. For each roster, newest first, it asks hosts to note this store's progress until enough have.
+// fence has most hosts durably record this store's progress, so that they can recognise an older copy of it. For each
+// recorded list of the fleet's hosts, newest first, it asks hosts until enough have done so.
 func (h *Host) fence() error {
 	point, rosters, counted := h.store.Point(), h.rostersToFence(), map[HostID]bool{}
 	for {
@@ -107,9 +112,9 @@ func (h *Host) fence() error {
 	}
 }
 
-// fenceRoster asks the hosts of one roster to note this store's progress, and marks them in counted, until enough of
-// that roster are counted. A host that is up with an empty store, banned or declared dead counts without a note, but
-// only once all the others have been tried.
+// fenceRoster asks the listed hosts to durably record this store's progress, and marks them in counted, until enough of
+// the list are counted. A host that is up with an empty store, banned or declared dead counts without recording
+// anything, but only once all the others have been tried.
 func (h *Host) fenceRoster(roster []HostID, counted map[HostID]bool) error {
 	hosts := len(roster) + 1
 	uncounted := func() []HostID {

@@ -31,7 +31,8 @@ func (c *cuts) Pass(ctx context.Context, group afloat.GroupID, cut uint64) error
 	return err
 }
 
-// Release drops a group's capture of a consistent cut. Without this call, the group drops it after a day.
+// Release drops the state that a group has kept for a cross-group snapshot. Without this call, the group drops it after
+// a day.
 func (c *cuts) Release(ctx context.Context, group afloat.GroupID, cut uint64) error {
 	_, err := state.Outcome(c.write(ctx, group, state.Release, cut))
 	return err

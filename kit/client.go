@@ -65,8 +65,8 @@ func Dial(ctx context.Context, cluster fleet.Cluster) (*Client, error) {
 const minRefusedPause, maxRefusedPause = 2 * time.Millisecond, 250 * time.Millisecond
 
 // atKey sends a call to the group that serves a key, and returns its outcome. It follows the key's slot if that has
-// moved, waits while the slot is frozen for a move or the group's outbox is full, and retries an attempt that was
-// refused as late. If ctx ends meanwhile, the error matches gaveUp.
+// moved. It waits while no group serves the slot at the end of a move, or while the group's outbox is full, and retries
+// an attempt that was refused as late. If ctx ends meanwhile, the error matches gaveUp.
 func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp error, send func(afloat.GroupID) ([]byte, error)) ([]byte, error) {
 	slot, wasLate := route.SlotOf(key), false
 	for waited := time.Duration(0); ; {

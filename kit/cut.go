@@ -20,7 +20,7 @@ import (
 // restarted. Begin again with a new cut.
 var ErrCutLost = errors.New("the cut is lost")
 
-// releaseTime is how long [Cut.Close] tries for.
+// releaseTime is how long [Cut.Close] tries to release the snapshot on the hosts.
 const releaseTime = 5 * time.Second
 
 // Cut is a consistent snapshot of all keys, across groups. Every message that was sent before the cut has either
@@ -79,8 +79,8 @@ func (g groupsAtCut) State(ctx context.Context, group afloat.GroupID) ([]byte, e
 }
 
 // findHolders fills in c.holders. A slot is normally held by its owner. In the middle of a move, the giving group may
-// have given a slot up before the receiving group owns it. The receiving group's sealed copy then has all of the slot's
-// rows, because a consistent cut that includes a step of a move also includes the steps that caused it.
+// have given a slot up before the receiving group owns it. The receiving group's copy then has all of the slot's rows,
+// because a consistent cut that includes a step of a move also includes the steps that caused it.
 func (c *Cut) findHolders() error {
 	for group, s := range c.layout {
 		held := s.Owned

@@ -31,13 +31,13 @@ func (d duties) setLeads(group afloat.GroupID, leads bool) {
 	d.mover.SetLeads(group, leads)
 }
 
-// dutiesFleet is the access to the groups that the courier and the mover need between them.
+// dutiesFleet is the access to the groups that a host needs in order to deliver messages, fire timers and move slots.
 type dutiesFleet interface {
 	courier.Fleet
 	groups
 }
 
-// run runs the courier and the mover until ctx ends.
+// run delivers messages, fires timers and moves slots until ctx ends.
 func (d duties) run(ctx context.Context, f dutiesFleet) {
 	var moving sync.WaitGroup
 	moving.Go(func() { d.mover.Run(ctx, movingGroups{f}) })

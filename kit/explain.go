@@ -20,8 +20,8 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// scratchCacheBytes is the cache size of a throwaway copy. It is small, since a rehearsal's copies share the machine's
-// memory with the host.
+// scratchCacheBytes is the cache size of a throwaway copy of a group, on which the next application level is tried. It
+// is small, since such copies share the machine's memory with the host.
 const scratchCacheBytes = 16 << 20
 
 // Scratch opens a throwaway copy of the service in an empty folder, for rehearsals and `afloat replay`. Pass the
@@ -35,16 +35,19 @@ func (s *Service) Scratch(dir string) (afloat.Kind, io.Closer, error) {
 // process explains one command at a time.
 type explainer struct {
 	rules
-	// narrator is nil unless a command is being explained.
+	// narrator receives the description of what a command's handlers do. It is nil except while [afloat.Kind.Explain]
+	// runs.
 	narrator statemachine.Narrator
-	// migrationSteps counts the migration steps that each fork has taken.
+	// migrationSteps counts the migration steps that each throwaway copy of a group has taken.
 	migrationSteps map[afloat.StateMachine]int
 }
 
-// rehearsedSteps is how many steps of the next feature level's migrations a fork takes, one after each live entry.
+// rehearsedSteps is how many steps of the next application level's migrations are tried on a throwaway copy of a group,
+// one after each live entry.
 const rehearsedSteps = 16
 
-// explained returns a kind that can take part in rehearsals.
+// explained returns a kind that describes what its handlers do, so that the next application level can be compared with
+// the live one on copies of the groups.
 func (s *Service) explained(kind afloat.Kind, db *state.DB) afloat.Kind {
 	e := &explainer{rules: rules{s}, migrationSteps: map[afloat.StateMachine]int{}}
 	kind.OpenDisk = func(_ context.Context, r statemachine.Replica) (statemachine.OnDisk, afloat.Stamp, error) {
@@ -62,8 +65,9 @@ func (s *Service) explained(kind afloat.Kind, db *state.DB) afloat.Kind {
 	return kind
 }
 
-// migrationStep returns the entry, if any, with which a fork at the next feature level takes one migration step after a
-// live entry. The fork must make up these entries, because no host writes one before the rollout is committed.
+// migrationStep returns the entry, if any, with which a throwaway copy of a group at the next application level takes
+// one migration step after a live entry. The copy must make up these entries, because no host writes one before the
+// rollout is committed.
 func (e *explainer) migrationStep(sm afloat.StateMachine, after *afloat.Command) []*afloat.Command {
 	next := e.migrationsUpTo(after.Level)[len(e.migrationsUpTo(min(e.narrator.LiveLevel(), after.Level))):]
 	if len(next) == 0 || e.migrationSteps[sm] == rehearsedSteps {

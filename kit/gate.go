@@ -18,7 +18,7 @@ import (
 type gate struct {
 	// groups is nil until the host has started.
 	groups atomic.Pointer[route.Client]
-	// begun is the number of a consistent cut that is known to have begun in group 1.
+	// begun is the number of a cross-group snapshot that is known to have begun. Group 1 assigns those numbers.
 	begun atomic.Uint64
 }
 

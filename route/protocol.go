@@ -16,8 +16,8 @@ import (
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
-// Package dispatch follows the leaders, numbers the writes and retries them. This file implements its Protocol: it says
-// where the groups are, and what their errors mean.
+// Package dispatch follows the leaders, gives writes request ids and retries them. This file implements its Protocol:
+// it says where the groups are, and what their errors mean.
 
 type (
 	request   = dispatch.Request[op, afloat.Result]
@@ -31,12 +31,13 @@ type op struct {
 	call
 }
 
-// way is a client's routing state for one group. Peeks have a separate way, since they go to other replicas.
+// way is a client's routing state for one group. Stale reads ([Client.Peek]) have a separate one, since they go to
+// other replicas.
 type way struct {
 	*dispatch.Group[op, afloat.Result]
 	wayID
-	// laid is the fleet directory and zone from which the members and the favourite were last computed. It changes only
-	// while mu is held.
+	// laid has the fleet's placement and the client's zone from which the group's members and nearest replica were last
+	// computed. It changes only while mu is held.
 	laid atomic.Pointer[layout]
 	mu   sync.Mutex
 	// relaying means that a goroutine has been started to update laid.
@@ -74,7 +75,8 @@ func (p protocol) GroupOf(o *op) *dispatch.Group[op, afloat.Result] {
 func (c *Client) newWay(id wayID) *way {
 	w := &way{wayID: id}
 	w.Group = c.calls.NewGroup(dispatch.GroupOptions[op, afloat.Result]{Favourite: func(leader afloat.HostID) *host {
-		// This host's replica can forward a request only while it knows the current leader. A peek needs no leader.
+		// This host's replica can forward a request only while it knows the current leader. A stale read (peek) needs
+		// no leader.
 		if nearest := w.laid.Load().nearest; nearest != nil && (id.peek || c.agent.Host().Group(id.group).Leader() == leader) {
 			return nearest.Host
 		}
@@ -84,7 +86,7 @@ func (c *Client) newWay(id wayID) *way {
 	return w
 }
 
-// lay recomputes a way's members and its nearest replica from the current directory.
+// lay recomputes a group's members and its nearest replica from the fleet's current placement.
 func (c *Client) lay(w *way) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -13,7 +13,7 @@ import (
 const (
 	// FrameHeaderBytes is the size of a frame with an empty body.
 	FrameHeaderBytes = 8
-	// MaxFrameBytes bounds a frame. It leaves a dialect room around the largest message.
+	// MaxFrameBytes bounds a frame. It leaves every wire format room for its overhead around the largest message.
 	MaxFrameBytes = MaxMessageBytes + 8<<20
 )
 
@@ -64,11 +64,12 @@ func AppendEcho(dst []byte, read uint64) []byte {
 
 func isEcho(body []byte) bool { return len(body) == echoBytes && body[echoBytes-1] == echoTag }
 
-// HoldsMessages reports whether a frame's body holds messages for a dialect to decode. Keepalives, echoes and points do
-// not.
+// HoldsMessages reports whether a frame's body holds Raft messages to decode. Keepalives do not, and nor do the frames
+// that carry a count of bytes read or a store's watermark.
 func HoldsMessages(body []byte) bool { return len(body) > 0 && !isEcho(body) && !isPoint(body) }
 
-// LastEcho returns the count in the last echo in src, or 0. All of src must be frames that [NextFrame] has checked.
+// LastEcho returns the last count in src of the bytes that the sender has read ([AppendEcho]), or 0. All of src must be
+// frames that [NextFrame] has checked.
 func LastEcho(src []byte) (read uint64) {
 	if body := lastBody(src, isEcho); body != nil {
 		return binary.LittleEndian.Uint64(body)
@@ -88,8 +89,9 @@ func lastBody(src []byte, is func([]byte) bool) (last []byte) {
 	return last
 }
 
-// A point frame is also for the peer's transport. It carries a [runs.Point], which says how far the sender's store has
-// come. Its body is four numbers and then pointTag. No dialect writes a body of that length that ends with that byte.
+// A point frame is for the peer's transport, and holds no message. It carries a [runs.Point], the watermark that says
+// how far the sender's store has synced. Its body is four numbers and then pointTag. No wire format for messages writes
+// a body of that length that ends with that byte.
 const (
 	pointBytes = 33
 	pointTag   = 0xED
@@ -98,7 +100,8 @@ const (
 	PointFrameBytes = FrameHeaderBytes + pointBytes
 )
 
-// AppendPoint appends a frame that says how far its sender's store has come. Only a peer whose [Hello] has KeepsNotes can be sent one.
+// AppendPoint appends a frame with the watermark of the sender's store. Only a peer whose [Hello] has KeepsNotes can be
+// sent one.
 func AppendPoint(dst []byte, p runs.Point) []byte {
 	start := len(dst)
 	dst = BeginFrame(dst)
@@ -112,7 +115,8 @@ func AppendPoint(dst []byte, p runs.Point) []byte {
 
 func isPoint(body []byte) bool { return len(body) == pointBytes && body[pointBytes-1] == pointTag }
 
-// LastPoint returns the last point in src, if there is any. All of src must be frames that [NextFrame] has checked.
+// LastPoint returns the last watermark of the sender's store in src, if there is any. All of src must be frames that
+// [NextFrame] has checked.
 func LastPoint(src []byte) (runs.Point, bool) {
 	body, number := lastBody(src, isPoint), binary.LittleEndian.Uint64
 	if body == nil {
@@ -121,9 +125,9 @@ func LastPoint(src []byte) (runs.Point, bool) {
 	return runs.Point{Store: number(body), Run: number(body[8:]), Generation: number(body[16:]), Sequence: number(body[24:])}, true
 }
 
-// NextFrame checks the frame at the front of src, and returns its body and its
-// whole size. The size is 0 if it has not all arrived. The body of an echo or a point is
-// returned as empty, so a decoder skips that frame as it does a keepalive.
+// NextFrame checks the frame at the front of src, and returns its body and its whole size. The size is 0 if it has not
+// all arrived. The body of a frame that is only for the transport ([AppendEcho], [AppendPoint]) is returned as empty,
+// so a decoder skips that frame as it does a keepalive.
 func NextFrame(src []byte) (body []byte, size int, err error) {
 	if len(src) < FrameHeaderBytes {
 		return nil, 0, nil

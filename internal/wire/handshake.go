@@ -38,7 +38,8 @@ type Hello struct {
 	// Advertise is the address at which the sender accepts connections.
 	Advertise string
 	Dialects  []uint16
-	// Protocol and AppLevels are the highest levels that the sender can read.
+	// Protocol is the highest protocol level that the sender can read, and AppLevels the highest application level for
+	// each kind of state machine.
 	Protocol  uint16
 	AppLevels map[string]uint16
 	// Refusal, in an answer, says why the connection is about to be closed.
@@ -51,38 +52,39 @@ type Hello struct {
 	// alive, so a host that belongs to no cluster does not join it.
 	Idle bool
 	// Founding says that an operator is bootstrapping the sender's cluster right now, with the reader among its hosts.
-	// A host that joins it therefore treats its own store as accepted.
+	// A host that joins it therefore treats its own store as confirmed by an operator to be on the right volume.
 	Founding bool
 	// Boot is drawn at random by each process, so that a peer can tell its connections from those of an earlier one.
 	Boot uint64
 	// Lineage, unless 0, identifies the sender's counts of bytes read: see transport/memory.go. It survives a restart,
-	// and is drawn anew at random after a reboot. A sender that has one can read echoes.
+	// and is drawn anew at random after a reboot. A sender that has one can read the frames that carry such counts.
 	Lineage uint64
-	// Echoes has the highest echo that the sender has received from the reader, for each of the reader's latest
-	// lineages.
+	// Echoes has the highest counts of bytes read that the reader has reported to the sender, one for each of the
+	// reader's latest Lineage values. A reader whose own count is lower has been restored with its memory.
 	Echoes []Echo
-	// KeepsNotes says that the sender can read point frames. Notes has the last point that it knows of each of the
-	// reader's stores: see package runs.
+	// KeepsNotes says that the sender records its peers' watermarks, and can read the frames that carry them. Notes has
+	// the last watermark that it knows of each of the reader's stores: see package runs.
 	KeepsNotes bool
 	Notes      []runs.Point
 	// ElectionTimeout is the sender's, or 0 if it does not say.
 	ElectionTimeout time.Duration
-	// Ancestry names the earlier runs of the sender's store. It belongs to every point that the sender will send.
+	// Ancestry names the earlier starts of the sender's store. It applies to every watermark that the sender will send.
 	Ancestry runs.Ancestry
-	// Unaccepted says that no operator has accepted the sender's store. The sender's real store may just be unmounted,
-	// and have notes that this one lacks.
+	// Unaccepted says that no operator has confirmed that the sender's store is on its real volume. The real store may
+	// just be unmounted, and have records of peers' watermarks that this one lacks.
 	Unaccepted bool
 	// OnlyAsks says that the dialler will close the connection after the answer, so it must not replace an open
 	// connection.
 	OnlyAsks bool
-	// Line says that the connection is a line, which carries [LineFrame]s and no messages. The dialler also sets
-	// OnlyAsks, for the sake of version 0.0.6, which does not know lines.
+	// Line says that this is a side connection, which carries evidence about old disks ([LineFrame]) and no Raft
+	// messages. The dialler also sets OnlyAsks, for the sake of version 0.0.6, which does not know such connections.
 	Line bool
 	// Hosts is how many hosts the sender knows, with itself and the banned ones, or 0 if it does not say.
 	Hosts int
 }
 
-// Echo says that a host has claimed, under one of its lineages, to have read some number of bytes.
+// Echo is a host's report that it has read some number of bytes from a peer. Lineage identifies the host's counter,
+// which begins anew after a reboot.
 type Echo struct {
 	Lineage, Read uint64
 }

@@ -16,13 +16,14 @@ type LineKind uint8
 
 // The kinds of frame on a line.
 const (
-	// LineSync asks the other end to make its notes durable, or confirms that it has.
+	// LineSync asks the other end to sync the watermarks that it has recorded of its peers' stores, or confirms that it
+	// has.
 	LineSync LineKind = 0
-	// LinePoint says how far the dialler's store has come.
+	// LinePoint carries the watermark of the dialler's store: how far it has synced.
 	LinePoint LineKind = pointTag
 	// LineQuestion asks a relay to ask all other hosts whether the dialler's store is an old copy.
 	LineQuestion LineKind = 0xF1
-	// LineAskers is a relay's question on behalf of the listed hosts.
+	// LineAskers asks, on behalf of the listed hosts, whether their stores are old copies.
 	LineAskers LineKind = 0xF2
 	// LineAnswers replies to LineQuestion or LineAskers. On the way to the relay, each answer's Host is its asker. On
 	// the way from the relay, it is the host that answered.
@@ -30,12 +31,13 @@ const (
 )
 
 const (
-	// MaxLineItems bounds the askers or the answers in one frame, and maxLineBytes leaves room for that many with all of their notes.
+	// MaxLineItems bounds the asking hosts or the answers in one frame, and maxLineBytes leaves room for that many with
+	// all of their watermarks.
 	MaxLineItems = 256
 	maxLineBytes = 1 << 20
 )
 
-// LineFrame is one frame on a line.
+// LineFrame is one frame on a side connection, which carries evidence about old disks and no Raft messages.
 type LineFrame struct {
 	Kind    LineKind
 	Point   runs.Point

@@ -22,13 +22,13 @@ const (
 	// must keep for this client to 1 MiB. A group keeps 8 MiB for all clients, and cannot answer a retry whose result
 	// is gone.
 	resultBytesPerNumber = 128
-	// FreshFor is how long an index of the group counts as recent enough for After, by default. An older index fails
-	// only if 4,096 other clients have written to the group since.
+	// FreshFor is how long, by default, a log index of the group counts as recent enough for a new request id
+	// ([afloat.RequestID].After). An older index fails only if 4,096 other clients have written to the group since.
 	FreshFor = time.Second
 )
 
-// release starts the held writes whose turn has come. If any stays held, some call is under way, and release runs again
-// when that call ends.
+// release starts the writes that were held back until the group could recognise their request ids as new. If any stays
+// held, some call is under way, and release runs again when that call ends.
 func (g *Group[O, R]) release() {
 	for len(g.held) > 0 {
 		switch c := g.held[0]; {
@@ -60,9 +60,9 @@ func (g *Group[O, R]) release() {
 	}
 }
 
-// servedOthersPast reports whether the group was serving other requests after a held write's last turn, which shows
-// that the write missed it because of overload. A stall, as for an election, is not overload. So while the backlog from
-// a stall drains, for as long again as the stall lasted, the last turn is extended by the stall's length.
+// servedOthersPast reports whether the group was serving other requests after a held-back write's deadline (lastTurn),
+// which shows that the write missed it because of overload. A stall, as for an election, is not overload. So while the
+// backlog from a stall drains, for as long again as the stall lasted, the deadline is extended by the stall's length.
 func (g *Group[O, R]) servedOthersPast(lastTurn time.Time) bool {
 	if g.served.Before(g.backlogUntil) {
 		lastTurn = lastTurn.Add(g.pause)
@@ -70,7 +70,7 @@ func (g *Group[O, R]) servedOthersPast(lastTurn time.Time) bool {
 	return g.served.After(lastTurn)
 }
 
-// noteServed records that the group has just run a request, and how long a stall that has ended.
+// noteServed records that the group has just run a request. If that ends a stall, it also records the stall's length.
 func (g *Group[O, R]) noteServed() {
 	now := time.Now()
 	if g.first != nil {
@@ -81,15 +81,15 @@ func (g *Group[O, R]) noteServed() {
 	g.served = now
 }
 
-// readIndex fetches a recent index for the held writes. The read is an ordinary call, so it too finds its way around
-// hosts that are down or silent.
+// readIndex fetches a recent log index of the group, which the waiting writes need for their request ids. The read is
+// an ordinary call, so it too finds its way around hosts that are down or silent.
 func (g *Group[O, R]) readIndex(near *O) {
 	g.indexRead = &call[O, R]{group: g, ctx: context.Background(), Request: Request[O, R]{Op: g.protocol.Probe(near, true)}}
 	g.indexRead.start()
 }
 
-// indexReadEnded lets the held writes start, even if the read of the index has failed. They then meet that failure
-// themselves.
+// indexReadEnded lets the writes that waited for a recent log index start, even if reading the index has failed. They
+// then meet that failure themselves.
 func (g *Group[O, R]) indexReadEnded() {
 	if g.indexRead = nil; len(g.held) > 0 {
 		g.indexAt = time.Now()
@@ -125,7 +125,7 @@ func (g *Group[O, R]) distrustIndex(age time.Duration) {
 	g.indexLife = max(FreshFor, min(g.indexLife, age/2))
 }
 
-// expireHeld ends the held writes whose time is up.
+// expireHeld ends the writes whose time has run out while they were held back.
 func (g *Group[O, R]) expireHeld() {
 	g.held = slices.DeleteFunc(g.held, func(c *call[O, R]) bool {
 		if why := c.overdue(); why != nil && !c.ended {

@@ -7,7 +7,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// PingGap is the least time between two pings of a suspect host.
+// PingGap is the least time between two pings of a host that has failed or fallen silent.
 const PingGap = 100 * time.Millisecond
 
 // Wire carries operations to one host. Its methods never block.
@@ -58,8 +58,8 @@ func (h *Host[O, R]) Failed() {
 // Suspect reports whether the host has failed or fallen silent since it last answered.
 func (h *Host[O, R]) Suspect() bool { return h.suspect.Load() }
 
-// Usable reports whether the host is not suspect. It pings a suspect host, at most once in each [PingGap], so that the
-// host can recover without any request being risked on it.
+// Usable reports false if the host has failed or fallen silent since it last answered. It pings such a host, at most
+// once in each [PingGap], so that the host can recover without any request being risked on it.
 func (h *Host[O, R]) Usable() bool {
 	if !h.suspect.Load() {
 		return true

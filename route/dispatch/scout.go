@@ -13,9 +13,9 @@ import (
 // group has a leader, so the answer comes just as an election ends, and names the winner. A call is resent to another
 // host only once such an answer has shown that the group serves without its current host.
 
-// patienceWith returns how long to wait for a host. A host that has answered nothing at all for a while gets a quarter
-// of the usual time. That does not apply on first contact, because connecting takes several round trips, and each scout
-// would need a new connection too.
+// patienceWith returns how long to wait for a host before other members are asked who leads. A host that has answered
+// nothing at all for a while gets a quarter of the usual time. That does not apply on first contact, because connecting
+// takes several round trips, and asking another member would need a new connection too.
 func (g *Group[O, R]) patienceWith(host *Host[O, R], now time.Time) time.Duration {
 	patience := g.options.Patience
 	if host != nil && !host.untried() && host.silentSince(now.Add(-patience/4)) {
@@ -24,7 +24,8 @@ func (g *Group[O, R]) patienceWith(host *Host[O, R], now time.Time) time.Duratio
 	return patience
 }
 
-// scout sends a scout if the group has stalled. It goes to the next member that has none outstanding.
+// scout finds out who leads a group that has stalled, with a cheap read. The read goes to the next member that has none
+// outstanding.
 func (g *Group[O, R]) scout(now time.Time) {
 	patience := g.patienceWith(g.first.latest, now)
 	if now.Sub(g.first.began) < patience || now.Sub(g.served) < patience {
@@ -44,7 +45,7 @@ func (g *Group[O, R]) scout(now time.Time) {
 	g.protocol.Doubt()
 }
 
-// scoutOf waits for the answer to a group's scout.
+// scoutOf waits for the answer to the read that asks who leads a stalled group.
 type scoutOf[O, R any] struct{ group *Group[O, R] }
 
 func (s scoutOf[O, R]) Answered(from *Host[O, R], a Answer[R]) {
@@ -84,7 +85,8 @@ func (c *call[O, R]) stranded(now time.Time) bool {
 	return g.leader != c.latest || c.latest.silentSince(now.Add(-patience))
 }
 
-// move resends a stranded call to another host. The earlier attempt stays open, and may yet be answered first.
+// move resends a call to another host, because the group is serving without the host that has the call. The earlier
+// attempt stays open, and may yet be answered first.
 func (c *call[O, R]) move(now time.Time) {
 	g := c.group
 	c.moves++

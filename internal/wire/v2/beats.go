@@ -2,8 +2,8 @@ package v2
 
 import "github.com/afloat-raft/afloat/internal/raft"
 
-// maxSlots bounds the table, at 128 bytes a slot. When it is full it starts afresh,
-// which is also how the slots of groups that have left are given back.
+// maxSlots bounds the table of each group's last heartbeat and reply, at 128 bytes a slot. When the table is full it
+// starts afresh, which also frees the slots of groups that have left.
 const maxSlots = 1 << 16
 
 // beats is a table with one slot for each group's last heartbeat, and one for its last heartbeat reply.
@@ -22,7 +22,8 @@ type slot struct {
 	next  uint32
 }
 
-// isBeat reports whether m is a heartbeat or a reply to one without any payload, and so is kept in a slot.
+// isBeat reports whether m is a heartbeat, or a reply to one, without any payload. Both ends remember such a message,
+// so that a repeat takes almost no bytes.
 func isBeat(m *raft.Message) bool {
 	return (m.Type == raft.MsgHeartbeat || m.Type == raft.MsgHeartbeatReply) &&
 		len(m.Kind)|len(m.Entries)|len(m.Data) == 0

@@ -31,7 +31,7 @@ const (
 	opNew                   // a heartbeat that takes a new slot
 )
 
-// A record's mask has a bit for each word that changed, and then these.
+// A record's mask has a bit for each fixed-size field of the message that has changed, and then these bits.
 const (
 	hasEntries = 1 << (maskBits + iota)
 	hasKind

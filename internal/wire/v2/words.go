@@ -23,7 +23,8 @@ const (
 	wordLevels
 	wordIncarnation
 	wordCredit
-	// The four words of a ticket change together, and share one bit of the mask.
+	// The four numbers of a message's [backend.Ticket] change together, so they share one bit in the mask of changed
+	// fields.
 	wordTicket
 	wordCount = wordTicket + 4
 	maskBits  = wordTicket + 1
@@ -64,7 +65,7 @@ func (w *words) store(m *raft.Message) {
 	}
 }
 
-// describe reports whether w already has the words of m. m must not be an append.
+// describe reports whether w already equals the fixed-size fields of m. m must not be an append.
 func (w *words) describe(m *raft.Message) bool {
 	return w[wordIndex] == m.Index && w[wordCommit] == m.Commit && w[wordToken] == m.Token &&
 		w[wordGroup] == uint64(m.Group) && w[wordTerm] == m.Term && w[wordLogTerm] == m.LogTerm &&
