@@ -22,13 +22,13 @@ func (s *Store) noteRecordSum(r *record.Record) {
 	}
 }
 
-// current returns the record that is on disk.
+// current returns the content of the STORE file, as it is on disk.
 func (s *Store) current() *record.Record { return s.record.Load() }
 
 // errUnchanged lets a change tell amend that there is nothing to write.
 var errUnchanged = errors.New("unchanged")
 
-// amend durably replaces the record with a changed copy, unless change fails.
+// amend durably replaces the STORE file with a copy that change has modified, unless change fails.
 func (s *Store) amend(change func(*record.Record) error) error {
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()

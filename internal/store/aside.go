@@ -42,7 +42,8 @@ func (s *Store) SetAside(g backend.GroupID) (string, error) {
 		err = s.checkRoomAside(g)
 	}
 	if err == nil {
-		// The file stays until an operator deletes it, so it must not draw on the reserve.
+		// The file stays until an operator deletes it, so it must not use the disk space that is reserved for a full
+		// disk.
 		err = s.writeAside(disk.Paced(s.options.FS, s.budget, func() disk.Pacing { return disk.PaceWrites }), path, write)
 	}
 	if err != nil {

@@ -46,8 +46,8 @@ func VerifyOffline(o Options) (v Verification, err error) {
 	return v, err
 }
 
-// checkLaggingMirror distinguishes a mirror backend that has lost data, which is an error, from one that has yet to
-// catch up. The latter holds valid, if older, replicas, and no witness says that it was synced for each batch.
+// checkLaggingMirror distinguishes a second backend that has lost data, which is an error, from one that has yet to
+// catch up. The latter holds valid, if older, replicas, and no durable record says that it was synced for each batch.
 func (s *Store) checkLaggingMirror() error {
 	readable, err := readableParts(s.follower)
 	if err != nil {
@@ -89,8 +89,8 @@ func (s *Store) audit(a audit) (Verification, error) {
 	return v, nil
 }
 
-// audit is the offline counterpart of verify.go. It cannot repair the mirror backend first, so it compares only what
-// the two must have in common.
+// audit compares the two backends of a stopped store, as verify.go does for a running one. It cannot bring the second
+// backend up to date first, so it compares only what the two must have in common.
 type audit struct {
 	authority, mirror backend.Source // the mirror may be nil
 	records           []backend.Replica

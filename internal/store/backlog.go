@@ -2,7 +2,7 @@ package store
 
 import "github.com/afloat-raft/afloat/backend"
 
-// backlog is how much the mirror has left to copy and to verify. Its bytes are estimates.
+// backlog is how much is left to copy to the second backend and to verify there. Its bytes are estimates.
 type backlog struct {
 	dirty, unchecked                 int // groups
 	totalBytes, leftBytes, blobBytes int64

@@ -12,7 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// captureTries is how often a backup tries to read a group's log without a cut or a compaction intervening.
+// captureTries is how often a backup tries to read a group's log without a truncation or a compaction intervening.
 const captureTries = 20
 
 // heldLogBytes, plus the size of the group's snapshot, is how much of a group's log a backup keeps in memory. That is
@@ -20,10 +20,12 @@ const captureTries = 20
 // read from the store a second time.
 const heldLogBytes = 256 << 20
 
-// A backup is a header with the cluster id, and then the canonical form.
+// backupMagic begins a backup, which is a header with the cluster id, and then the store's content in a
+// backend-independent encoding (the canonical form).
 const backupMagic = "AFLOATB1"
 
-// headlessMagic begins the canonical form, and so begins an export of version 0.0.1, which has no header.
+// headlessMagic begins the backend-independent encoding of a store's content. It is therefore the start of an export of
+// version 0.0.1, which has no backup header.
 const headlessMagic = "AFLOATC1"
 
 // beginBackup returns a writer that sends the header ahead of its first bytes, so
@@ -47,8 +49,8 @@ func (b *backupWriter) Write(p []byte) (int, error) {
 	return b.w.Write(p)
 }
 
-// ReadBackupHeader returns a backup's cluster id, and leaves r at the canonical form.
-// An export of version 0.0.1 has no header and no cluster id, so for one it returns 0, and has read into the canonical form.
+// ReadBackupHeader returns a backup's cluster id, and leaves r at the backup's content. An export of version 0.0.1 has
+// no header and no cluster id, so for one it returns 0, and has already consumed some of the content.
 func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
 	header := record.AppendNumbers(nil, backupMagic, 0)
 	n, err := io.ReadFull(r, header)
@@ -110,7 +112,8 @@ var ErrPartialBackup = errors.New("the backup can be imported, but it is partial
 // ErrThin refuses a backup that would lack a state machine's state.
 var ErrThin = errors.New("its state machine keeps the state on a disk of its own, so only the running host can back it up")
 
-// captureFull is like capture, but first has a thin snapshot replaced by a full one.
+// captureFull reads a group for a backup, as capture does. If the group's snapshot omits the application's state, it
+// first has that replaced by a full snapshot.
 func (s *Store) captureFull(g backend.GroupID) *capture {
 	for {
 		if state := s.savedState(g); state == nil || !state.Snapshot.Thin {
@@ -195,8 +198,8 @@ func (c *capture) read(s *Store, g backend.GroupID) (err error) {
 	return c.judge(err)
 }
 
-// judge is given the error from reading the log. It returns errMoved instead if the log has been cut or compacted since
-// it was captured.
+// judge is given the error from reading the log. It returns errMoved instead if the log has been truncated or compacted
+// since it was captured.
 func (c *capture) judge(err error) error {
 	s, a := c.store, c.account
 	s.mu.Lock()

@@ -19,8 +19,8 @@ import (
 // The sum of some entries is the XOR of their SHA-256s. Unlike a chain of hashes, it can be put together from ranges
 // that were read at different times, and it survives the loss of ranges at either end of the log.
 
-// mergedBytes bounds a range that is made by merging smaller ones. If a cut or a snapshot falls inside a range, the
-// rest of that range must be read again.
+// mergedBytes bounds the range of entries that one checksum covers after smaller ranges are merged. If a truncation or
+// a snapshot falls inside a range, the rest of that range must be read again.
 const mergedBytes = 4 << 20
 
 type entrySum [sha256.Size]byte
@@ -46,7 +46,8 @@ func digestOf(entries []backend.Entry) digest {
 	return d
 }
 
-// digests are in order, and do not overlap. There may be gaps between them.
+// digests lists the checksums of ranges of a log, in order. The ranges do not overlap, but there may be gaps between
+// them.
 type digests []digest
 
 // within drops the ranges that are not wholly after base and at or before last.
@@ -95,7 +96,7 @@ func (ds digests) sum() (sum entrySum) {
 	return sum
 }
 
-// checksummer is given a store's groups in order.
+// checksummer computes a store's checksum. It must be given the groups in order.
 type checksummer struct {
 	hash   hash.Hash
 	buffer []byte

@@ -8,12 +8,10 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A log that has been compacted need not be copied. So before a group is copied to a new mirror, its replica is asked
-// to drop the log that its snapshot covers, and to take a new snapshot if much log is left after it. The mirror then
-// starts at that snapshot.
-//
-// Both backends still hold the same canonical form, so no other code needs to know of this. A replica that never
-// answers only makes its group's copy take longer.
+// A log that has been compacted need not be copied. So before a group is copied to a new backend, its replica is asked
+// to drop the log that its snapshot covers, and to take a new snapshot if much log is left after it. The copy then
+// starts at that snapshot. Both backends still hold the same logical content, so no other code needs to know of this. A
+// replica that never answers only makes its group's copy take longer.
 
 const (
 	// LogWorthCopying decides whether the log after a snapshot is copied, or replaced by a new snapshot. It is copied
@@ -21,14 +19,16 @@ const (
 	// Pebble, read back from both backends and stored in both, and a rollback must wait for that.
 	// journal/design/short-logs.md has the figures.
 	LogWorthCopying = 16
-	// compactionPatience is how long the mirror waits while no replica answers or writes a snapshot.
+	// compactionPatience is how long the copy to a new backend waits for the replicas to compact their logs, while none
+	// answers or writes a snapshot.
 	compactionPatience = 30 * time.Second
-	// shortcutRest is the pause between two requests for compaction on behalf of a rollback mirror backend that has
-	// fallen behind.
+	// shortcutRest is the pause between two requests that replicas compact their logs, so that a backend which is kept
+	// for a rollback, and has fallen behind, has less to copy.
 	shortcutRest = 5 * time.Second
 )
 
-// compaction is the mirror's current request that groups compact their logs. It is under Store.mu.
+// compaction is the current request that groups compact their logs before those are copied to the second backend. It is
+// under Store.mu.
 type compaction struct {
 	wanted   map[backend.GroupID]bool
 	giveUpAt time.Duration
@@ -53,10 +53,10 @@ func (m *mirror) askForCompaction() {
 	s.compaction = compaction{wanted: wanted, giveUpAt: s.options.Now() + compactionPatience}
 }
 
-// considerShortcut runs after each step of a detached rollback mirror. When the processors are saturated, such a mirror
-// copies more slowly than the log grows, and would never be complete again. So once it is far behind, the groups whose
-// uncopied logs are larger than their snapshots are asked to compact. The mirror tries to attach right after that, when
-// it lacks least. It needs mu.
+// considerShortcut runs after each step of catching up the backend that is kept for a rollback. When the processors are
+// saturated, the copy is slower than the log grows, and would never be complete again. So once it is far behind, the
+// groups whose uncopied logs are larger than their snapshots are asked to compact. The store tries to resume writing
+// each batch to that backend right after that, when it lacks least. It needs mu.
 func (m *mirror) considerShortcut(now time.Duration, left backlog) {
 	s := m.s
 	if !s.options.Compacts || left.lagBytes <= closeBytes || now < m.shortcutAt || len(s.compaction.wanted) > 0 {

@@ -9,16 +9,17 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
-// cut is the end of a mirror backend's log that a stale offline rollback is about to drop, from the index first on.
+// cut is the unverified end of a log in the second backend, from the index first on, which a forced offline rollback is
+// about to truncate.
 type cut struct {
 	backend.Replica
 	first uint64
 }
 
-// setCutsAside durably quarantines the entries that are about to be cut, in one new file. Nobody has verified those
-// entries, but the operator may be rolling back because the authoritative backend is damaged, and they are then the
-// last copies on this host. If there is no space for the file, it succeeds only if the authority is shown to have the
-// entries too.
+// setCutsAside durably saves the entries that a forced rollback is about to truncate, in one new file. Nobody has
+// verified those entries, but the operator may be rolling back because the primary backend is damaged, and they are
+// then the last copies on this host. If there is no space for the file, it succeeds only if the primary is shown to
+// have the entries too.
 func (s *Store) setCutsAside(cuts []cut) error {
 	if len(cuts) == 0 {
 		return nil
@@ -31,7 +32,8 @@ func (s *Store) setCutsAside(cuts []cut) error {
 	if err != nil {
 		return err
 	}
-	// The file stays until an operator deletes it, so it may take no more of the reserve than entries may.
+	// The file stays until an operator deletes it, so it may take no more of the reserved disk space than log entries
+	// may.
 	if room := free + max(0, s.reserve.Left(folder.AppendAllowance)); int64(size) > room {
 		if err := s.authorityHolds(cuts); err != nil {
 			return fmt.Errorf("%w: free %d bytes on its disk, and run this again. The authority cannot be shown to have them: %v", ErrNoSpace, int64(size)-room, err)

@@ -64,8 +64,8 @@ func (p piece) read(from backend.Source) (chunk []byte, entries []backend.Entry,
 // suspect is a piece whose read has failed.
 type suspect struct {
 	piece
-	// account and rewrites identify the log that was read. Once that has been cut,
-	// the same indexes may hold other entries.
+	// account and rewrites identify the version of the group's log that was read. After a truncation, the same indexes
+	// may hold other entries.
 	account  *account
 	rewrites uint64
 	// failedAt is when the first read failed, and checkAt is when the piece is next read.
@@ -74,7 +74,8 @@ type suspect struct {
 	damage *Damage
 }
 
-// damageList is under Store.mu.
+// damageList tracks the data whose read has failed, until it is readable again or no longer stored. It is under
+// Store.mu.
 type damageList struct {
 	// suspects has, for each group, at most one snapshot, one damaged entry, and
 	// one range of entries that is still to be checked.
@@ -88,7 +89,7 @@ func unreadable(err error) bool {
 	return errors.Is(err, backend.ErrDamaged) || errors.Is(err, syscall.EIO)
 }
 
-// Entries reads from the backend, and marks entries that it cannot read as a suspect.
+// Entries reads from the backend, and queues entries that it cannot read to be checked for damage.
 func (i *instance) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := i.Backend.Entries(g, first, last, maxBytes)
 	if unreadable(err) && i.store.suspect(i, piece{group: g, first: first, last: last, maxBytes: maxBytes}, err) {
@@ -97,8 +98,8 @@ func (i *instance) Entries(g backend.GroupID, first, last uint64, maxBytes int) 
 	return entries, err
 }
 
-// Chunk reads from the backend, and marks a chunk that it cannot read as a suspect. That includes ErrNotFound, which is
-// what a lost snapshot file gives.
+// Chunk reads from the backend, and queues a chunk that it cannot read to be checked for damage. That includes
+// ErrNotFound, which is what a lost snapshot file gives.
 func (i *instance) Chunk(id backend.BlobID, n int) ([]byte, error) {
 	chunk, err := i.Backend.Chunk(id, n)
 	if unreadable(asDamage(err)) && i.store.suspect(i, piece{group: id.Group, blob: id.Number, chunk: n}, err) {
@@ -107,8 +108,8 @@ func (i *instance) Chunk(id backend.BlobID, n int) ([]byte, error) {
 	return chunk, err
 }
 
-// Reclaim calls the backend's Reclaim, and marks an entry that the authority could not read while moving it as a
-// suspect.
+// Reclaim calls the backend's Reclaim. An entry that the primary backend could not read while moving it is queued to be
+// checked for damage.
 func (i *instance) Reclaim() (more bool, err error) {
 	more, err = i.Backend.Reclaim()
 	if e, ok := errors.AsType[*backend.EntryError](err); ok && unreadable(err) {
@@ -139,8 +140,8 @@ func (s *Store) suspect(i *instance, p piece, cause error) bool {
 	return true
 }
 
-// newSuspect returns a suspect for a piece, or nil if the authoritative backend no longer needs to have that piece. It
-// needs mu.
+// newSuspect returns the record of a failed read of p, or nil if the primary backend no longer needs to have that data.
+// It needs mu.
 func (s *Store) newSuspect(p piece, checkAt time.Duration) *suspect {
 	if a := s.ledger.groups[p.group]; a != nil {
 		if c := (&suspect{piece: p, account: a, rewrites: a.rewrites, failedAt: s.options.Now(), checkAt: checkAt}); s.stores(c) {
@@ -157,7 +158,8 @@ func (c *suspect) repeats(other *suspect) bool {
 		(c.blob != 0 || other.damage == nil || c.first >= other.first)
 }
 
-// stores reports whether the authoritative backend should still hold any part of a suspect. It needs mu.
+// stores reports whether the primary backend should still hold any of the data whose failed read c records. It needs
+// mu.
 func (s *Store) stores(c *suspect) bool {
 	a := s.ledger.groups[c.group]
 	switch {
@@ -169,7 +171,7 @@ func (s *Store) stores(c *suspect) bool {
 	return a.rewrites == c.rewrites && c.last > a.state.Base.Index
 }
 
-// liveSuspects forgets the suspects that are no longer stored, and returns the rest. It needs mu.
+// liveSuspects forgets the failed reads of data that is no longer stored, and returns the others. It needs mu.
 func (s *Store) liveSuspects() []*suspect {
 	s.damage.suspects = slices.DeleteFunc(s.damage.suspects, func(c *suspect) bool { return !s.stores(c) })
 	return s.damage.suspects
@@ -191,7 +193,8 @@ func (s *Store) knownDamage() (all []Damage) {
 	return all
 }
 
-// suspected wraps the error of a failed read of the authoritative backend, whose data is now a suspect.
+// suspected wraps the error of a failed read of the primary backend, whose data has been queued to be checked for
+// damage.
 type suspected struct {
 	error
 	group backend.GroupID
@@ -214,7 +217,7 @@ func (s *Store) awaitsRepair(err error) bool {
 	})
 }
 
-// checkSuspect reads the suspect that is most overdue, and reports whether there was one.
+// checkSuspect repeats the failed read that is most overdue for a retry, and reports whether there was one.
 func (s *Store) checkSuspect(authority *instance) bool {
 	s.mu.Lock()
 	suspects := s.liveSuspects()
@@ -272,8 +275,8 @@ func locate(from backend.Source, p piece) (piece, error) {
 	return p, nil
 }
 
-// confirm lists a suspect as damage, and reports whether that damage is new. Of two damaged entries in a group it keeps
-// the earlier. It needs mu.
+// confirm lists the data of a failed read as damaged, and reports whether that damage is new. Of two damaged entries in
+// a group it keeps the earlier. It needs mu.
 func (s *Store) confirm(c *suspect, cause error) bool {
 	if !s.stores(c) {
 		return false
@@ -309,7 +312,7 @@ func (s *Store) logDamage(d *Damage) {
 func (s *Store) wrongSum(id backend.BlobID, index uint64) error {
 	err := fmt.Errorf("%w: snapshot %d of group %d fails its SHA-256", backend.ErrDamaged, index, id.Group)
 	s.mu.Lock()
-	// Reading one chunk again would not show the fault, so this suspect is never checked.
+	// Reading one chunk again would not show a wrong SHA-256, so this damage is never rechecked.
 	c := s.newSuspect(piece{group: id.Group, blob: id.Number}, forever)
 	isNew := c != nil && s.confirm(c, err)
 	s.mu.Unlock()

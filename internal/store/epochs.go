@@ -15,17 +15,20 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A salvage must not join the entries after a lost batch to a state from before it, if that batch gave the group
-// another incarnation. The file EPOCHS lets a salvage rule that out. A start lists in it the epoch of each group that
-// was ever recovered by force, and the writer durably lists the new epoch before a replica changes its incarnation. The
-// file names the boot, so it lapses at any start of a build that ignores it.
+// Each forced recovery of a group begins a new history, with a new id (its incarnation) that contains a counter (its
+// epoch). When a damaged backend is salvaged, the entries after a lost batch must not be joined to a state from before
+// it, if that batch gave the group another incarnation. The file EPOCHS lets a salvage rule that out. A start lists in
+// it the epoch of each group that was ever recovered by force, and the writer durably lists the new epoch before a
+// replica changes its incarnation. The file names the id of the store's latest start, so it lapses at any start of a
+// build that ignores it.
 //
 // An epoch identifies an incarnation only as long as the group's epochs rise, as they do with every recovery. After any
 // other change of incarnation the group gets struckEpoch.
 
 const epochsName, epochsMagic = "EPOCHS", "AFLOATE1"
 
-// struckEpoch is a value that matches no incarnation's epoch.
+// struckEpoch is listed in the file EPOCHS for a group whose current history cannot be identified by a recovery
+// counter. It matches no real counter.
 const struckEpoch = math.MaxUint64
 
 func (s *Store) epochsPath() string { return filepath.Join(s.options.Dir, epochsName) }
@@ -53,8 +56,8 @@ func (s *Store) writeEpochs() error {
 	return disk.ReplaceFile(s.options.FS, s.epochsPath(), record.Seal(b))
 }
 
-// changingHistory returns, in order, the states in a batch that would make EPOCHS untrue, because they change a group's
-// incarnation.
+// changingHistory returns, in order, the states in a batch that begin a new history (incarnation) of their group, and
+// so would make the file EPOCHS untrue.
 func (l *ledger) changingHistory(updates []backend.Update) (states []*backend.State) {
 	for i := range updates {
 		u := &updates[i]
@@ -78,8 +81,8 @@ func (l *ledger) changingHistory(updates []backend.Update) (states []*backend.St
 	return states
 }
 
-// raiseEpochs records the epochs of those states, before their batch is written. If the file cannot be written, as on a
-// full disk, it is deleted.
+// raiseEpochs records in the file EPOCHS that the given states begin a new history of their groups, before their batch
+// is written. If the file cannot be written, as on a full disk, it is deleted.
 func (s *Store) raiseEpochs(states []*backend.State) error {
 	if s.epochs != nil {
 		for _, state := range states {

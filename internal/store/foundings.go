@@ -11,18 +11,19 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A store remembers which groups it knows to have been bootstrapped (founded), with an empty file for each. If the host
-// has an anchor, a folder on another volume that is never restored, it keeps those files there too. The next store of
-// the same host and cluster then finds them.
+// A store remembers which Raft groups it knows to have been bootstrapped (founded), with an empty marker file for each.
+// If the host has a folder on another volume that is never restored (Options.AnchorDir), it keeps those files there
+// too. The next store of the same host and cluster then finds them.
 
 // joinedName is a file that exists only in the store's own folder. It says that the store joined an existing cluster,
 // and so may have missed the bootstraps of groups.
 const joinedName = "joined"
 
-// proposalPrefix and a group's id name the file for [Store.Proposes].
+// proposalPrefix, followed by a group's id, names the file which says that this store has begun to bootstrap the group,
+// and has not finished: see [Store.Proposes].
 const proposalPrefix = "proposed-"
 
-// foundingsFolder is one place for those files.
+// foundingsFolder is a folder of marker files, one for each group that is known to have been bootstrapped.
 type foundingsFolder struct {
 	fs  disk.FS
 	dir string
@@ -102,8 +103,8 @@ func (s *Store) Proposes(group backend.GroupID) bool {
 	return proposes
 }
 
-// NoteProposal durably makes Proposes true. The file is not kept beside the anchor (the durable copy of the sync
-// watermark), since the host's next store cannot know what became of the bootstrap.
+// NoteProposal durably records that this store has begun to bootstrap a group, which makes Proposes true. The file is
+// not also kept in Options.AnchorDir, since the host's next store cannot know what became of the bootstrap.
 func (s *Store) NoteProposal(group backend.GroupID) error {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()
@@ -114,7 +115,8 @@ func (s *Store) NoteProposal(group backend.GroupID) error {
 	return s.foundingsFolders(s.ClusterID())[0].note(proposalName(group))
 }
 
-// EndProposal durably makes Proposes false.
+// EndProposal durably removes the record that this store has an unfinished bootstrap of a group, which makes Proposes
+// false.
 func (s *Store) EndProposal(group backend.GroupID) error {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()
@@ -138,5 +140,6 @@ func (f foundingsFolder) note(name string) error {
 	return errors.Join(file.Close(), f.fs.SyncDir(f.dir))
 }
 
-// Anchored reports whether the store has an anchor. It never blocks.
+// Anchored reports whether the store records how far its disk is synced in a second folder, which is never restored
+// (Options.AnchorDir). It never blocks.
 func (s *Store) Anchored() bool { return s.current().AnchorDir != "" }

@@ -13,16 +13,17 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A mirror may answer a read-back from its memory, and store something else. A verification pass finds that within
-// seconds, by comparing the device with the authority. But a rollback may come first, perhaps because the authority is
-// unreadable. So the store keeps checksums of what the mirror was given: one of all its group records, and one of the
-// entries that the file VERIFIED does not cover yet. They are appended to each batch's note (readback.go), in the same
-// write, where earlier builds do not look. Whoever opens the mirror checks it against them.
+// Each batch is read back from the second backend, but a backend may answer from its memory, and store something else.
+// Verification finds that within seconds, by comparing the device with the primary backend. But a rollback may come
+// first, perhaps because the primary is unreadable. So the store keeps checksums of what the second backend was given:
+// one of all its group records, and one of the entries that the file VERIFIED does not cover yet. They are appended to
+// each batch's checksum file (readback.go), in the same write, where earlier builds do not look. Whoever opens the
+// second backend checks it against them.
 
 const (
 	givenMagic = "AFLOATU1"
-	// maxTails is the most groups whose entries have checksums. It keeps the checksums within the page that the note is
-	// written to anyway.
+	// maxTails is the most groups for which checksums of unverified entries are kept. It keeps them within the disk
+	// page that is written for each batch anyway.
 	maxTails = 200
 )
 
@@ -61,8 +62,8 @@ func newGiven(mirror backend.Backend) (*given, error) {
 	return g, err
 }
 
-// beginGiven starts keeping checksums of what is written to this backend while it is the store's second copy (the
-// mirror), unless it has them or needs none. The caller holds i.writing.
+// beginGiven starts keeping checksums of what is written to this backend while it mirrors the primary, unless it has
+// them or needs none. The caller holds i.writing.
 func (i *instance) beginGiven() error {
 	if i.given != nil || i.previews() {
 		return nil
@@ -91,7 +92,7 @@ func (g *given) setRecord(group backend.GroupID, r givenRecord) {
 	}
 }
 
-// keep trims a group's tail to the entries with an index above after, and at most upTo.
+// keep drops a group's entry hashes, except those with an index above after, and at most upTo.
 func (g *given) keep(group backend.GroupID, after, upTo uint64) {
 	t := g.tails[group]
 	if t == nil {
@@ -108,7 +109,7 @@ func (g *given) keep(group backend.GroupID, after, upTo uint64) {
 	}
 }
 
-// extend adds entries to a group's tail, in the place of any from their first index on.
+// extend adds the hashes of entries to those of a group, in the place of any from their first index on.
 func (g *given) extend(group backend.GroupID, entries []backend.Entry) {
 	first := entries[0].Index
 	g.keep(group, 0, first-1)
@@ -186,8 +187,8 @@ func (g *given) check(group backend.GroupID, entries []backend.Entry) error {
 	return nil
 }
 
-// append appends the checksums to a note. They name the mirror backend and the sync number, since an earlier build
-// overwrites only the note, and may leave old checksums behind it.
+// append appends the checksums to the content of a batch's checksum file. They name the backend and the batch number,
+// since an earlier build overwrites only the start of that file, and may leave old checksums behind it.
 func (g *given) append(note []byte, instance, sequence uint64) []byte {
 	if g == nil {
 		return note
@@ -205,8 +206,9 @@ func (g *given) append(note []byte, instance, sequence uint64) []byte {
 	return field.AppendBytes(note, g.buffer)
 }
 
-// recallGiven checks a newly opened mirror against the checksums that were noted with its last batch, and returns them.
-// It returns nil if there are none, and an error that matches [ErrMismatch] if the mirror backend differs from them.
+// recallGiven checks a newly opened second backend against the checksums that were saved with its last batch, and
+// returns them. It returns nil if there are none, and an error that matches [ErrMismatch] if the backend differs from
+// them.
 func (s *Store) recallGiven(mirror *instance) (*given, error) {
 	sequence := mirror.Sequence()
 	beside, _ := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))

@@ -13,8 +13,8 @@ import (
 )
 
 // Import creates a store in an empty folder from a backup. It uses the named backend, or the release's first if to is
-// "". The replicas are stale, since their groups may have gone on since the backup. The floors are the highest levels
-// that the replicas mention.
+// "". The replicas are marked as out of date, since their groups may have gone on since the backup. The store then
+// requires a release that supports the highest feature levels that the replicas mention.
 func Import(o Options, to string, r io.Reader) error {
 	if to == "" && len(o.Drivers) > 0 {
 		to = o.Drivers[0].Name
@@ -81,12 +81,12 @@ func Unpack(backup io.Reader, dst backend.Backend) error {
 	return fill(dst)
 }
 
-// importer wraps a backend. It makes each imported replica stale, and records the levels that it sees.
+// importer wraps a backend. It marks each imported replica as out of date, and records the feature levels that it sees.
 type importer struct {
 	backend.Backend
 	kind   string // of the group that is being imported
 	levels map[string]backend.Level
-	// inMemory has the levels from the backup's carrier record, if it had one: see in_memory.go.
+	// inMemory has the content of the IN-MEMORY file, if the backup carried one: see in_memory.go.
 	inMemory map[string]backend.Level
 }
 

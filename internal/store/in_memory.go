@@ -15,11 +15,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A build that keeps a kind's state in memory needs the whole state in the store. If the next build keeps that state in
-// files of its own, and takes thin snapshots, a rollback becomes impossible. So each in-memory build records, in the
-// file IN-MEMORY, the highest level that it supports. The kind's snapshots then stay full until the store's floor
-// excludes that build anyway. A leader passes the record on to the stores that it fills, and a backup to the stores
-// that are made from it.
+// A build that keeps a state machine in memory needs the whole state in the store's snapshots. If the next build keeps
+// that state in files of its own, and leaves it out of the snapshots, a rollback becomes impossible. So each in-memory
+// build records, in the file IN-MEMORY, the highest feature level that it supports for that kind of state machine. The
+// snapshots then stay full until the store requires a higher level, which excludes that build anyway.
+//
+// A leader passes the record on to the stores that it fills, and a backup to the stores that are made from it.
 
 const (
 	inMemoryName  = "IN-MEMORY"
@@ -71,8 +72,8 @@ func (s *Store) LearnInMemory(kind string, level backend.Level) {
 	}
 }
 
-// InMemoryUpTo returns the highest feature level of a build that keeps kind in memory, or the zero level once the
-// store's floor excludes that build. It never blocks.
+// InMemoryUpTo returns the highest feature level of a build that keeps the given type of state machine in memory, or
+// the zero level once that build can no longer open the store. It never blocks.
 func (s *Store) InMemoryUpTo(kind string) backend.Level {
 	if !s.NeedsWholeState(kind) {
 		return backend.Level{}
@@ -80,8 +81,8 @@ func (s *Store) InMemoryUpTo(kind string) backend.Level {
 	return (*s.inMemory.Load())[kind]
 }
 
-// presumeInMemory guesses the levels when IN-MEMORY is missing. It assumes that every kind which has served here, and
-// has no thin snapshot, was kept in memory.
+// presumeInMemory guesses the content of a missing IN-MEMORY file. It assumes that every type of state machine which
+// has served here, and has no snapshot that omits the application's state, was kept in memory.
 func (s *Store) presumeInMemory() map[string]backend.Level {
 	levels, replicas := map[string]backend.Level{}, s.Replicas()
 	for _, r := range replicas {
@@ -97,7 +98,8 @@ func (s *Store) presumeInMemory() map[string]backend.Level {
 	return levels
 }
 
-// NeedsWholeState reports whether a build that keeps a kind in memory could still open the store. It never blocks.
+// NeedsWholeState reports whether the store could still be opened by a build that keeps the given type of state machine
+// in memory, and so needs full snapshots. It never blocks.
 func (s *Store) NeedsWholeState(kind string) bool {
 	level, ever := (*s.inMemory.Load())[kind]
 	return ever && level.Covers(s.Floor(kind))
@@ -111,8 +113,8 @@ const (
 	carrierPrefix = inMemoryName + " "
 )
 
-// carrier returns the carrier tombstone, as the last part of a backup of the given groups. The part is empty if levels
-// is, or if a group has the carrier's id.
+// carrier returns the extra tombstone in which a backup carries the content of the IN-MEMORY file, as the last part of
+// a backup of the given groups. The part is empty if levels is, or if a group has the id that this tombstone uses.
 func carrier(levels map[string]backend.Level, groups []backend.GroupID) *capture {
 	if len(levels) == 0 || slices.Contains(groups, carrierGroup) {
 		return &capture{}
@@ -121,7 +123,7 @@ func carrier(levels map[string]backend.Level, groups []backend.GroupID) *capture
 	return &capture{extent: extent{state: &backend.State{Group: carrierGroup, Kind: kind, Removed: 1}}}
 }
 
-// carried returns the levels that a backup's record holds, if that record is the carrier.
+// carried returns the content of the IN-MEMORY file, if s is the extra tombstone in which a backup carries it.
 func carried(s *backend.State) (levels map[string]backend.Level, ok bool) {
 	if s == nil || s.Group != carrierGroup || s.Incarnation != 0 {
 		return nil, false

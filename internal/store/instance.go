@@ -12,24 +12,26 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// instance is an open backend, in either role. A switch swaps the roles without
+// instance is an open backend, either the primary or the second one that mirrors it. A switch swaps the roles without
 // closing anything, so a read that began before it can end after it.
 type instance struct {
 	backend.Backend
 	id    uint64
 	store *Store // is told of reads that fail
-	// sharer is the same backend, or nil if it does not share its blobs.
+	// sharer is this backend as a [backend.Sharer], or nil if it cannot share snapshot files by hard links.
 	sharer  backend.Sharer
 	dir     string
 	names   *folder.Names
 	outside outside
 	reserve *folder.Reserve // the reserve on this instance's disk
-	// readsBackFromFiles says that the backend cannot answer a read-back from memory. Where no hash covers its entries
-	// (given.go), that read-back is the proof that they were stored correctly.
+	// readsBackFromFiles says that the backend answers reads of entries from its files, never from memory. Where no
+	// hash covers its entries (given.go), reading them back after the write is the proof that they were stored
+	// correctly.
 	readsBackFromFiles bool
 	canPreview         bool
 	copier             copier
-	// pacing is the [disk.Pacing] of the backend's log I/O (Options.FS), which is paced while it is a detached mirror.
+	// pacing is the [disk.Pacing] of the backend's log I/O (Options.FS), which is rate-limited while the backend is
+	// catching up with the primary.
 	pacing atomic.Int32
 	synced folder.SyncedFiles
 	// tidying is held to reclaim space, delete blobs or reread.
@@ -46,7 +48,7 @@ type instance struct {
 	note          []byte
 	given         *given // nil until a mirror needs it, and in one that previews
 
-	// These are under Store.mu.
+	// users and the fields after it are under Store.mu.
 	users   int // calls in flight that keep it from being closed
 	blobs   map[backend.BlobID]bool
 	garbage []backend.BlobID // dead blobs, not yet deleted
@@ -57,9 +59,11 @@ type instance struct {
 	// running. closing says that no more should begin.
 	stalled int
 	closing bool
-	// slow is set from when the writer detaches this mirror backend until the next attempt to attach it.
+	// slow is set from when the writer stops giving batches to this second backend until the next attempt to resume
+	// that.
 	slow bool
-	// fault is the first error from a write to this mirror that was not made by the mirror's own goroutine.
+	// fault is the first error from a write to this second backend that was made outside the goroutine that maintains
+	// it.
 	fault error
 }
 
@@ -90,7 +94,7 @@ const (
 	asAuthority access = iota
 	asMirror
 	readOnly
-	// retrying is readOnly, and repeats each read that gives EIO.
+	// retrying opens the backend read-only, and repeats each read that gives EIO.
 	retrying
 )
 
@@ -171,7 +175,7 @@ func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backe
 	return i, blobs, nil
 }
 
-// recover opens the backend, and restores any last batch that exists only in the copy files.
+// recover opens the backend, and restores any last batch that exists only in its backup file (copies.go).
 func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Options) (err error) {
 	s, r := i.store, i.store.current()
 	var copies lastCopies

@@ -76,13 +76,16 @@ func leavesIntact(u *backend.Update) uint64 {
 	return u.Cut - 1 // which is everything if there is no cut
 }
 
-// ledger is what the authoritative backend has synced, and how that has changed since the mirror last looked. It keeps
-// a net change for each group, not a list of operations, so it cannot overflow. It is under Store.mu.
+// ledger is an in-memory index of what the primary backend has synced of each group. It also has the changes that the
+// copy to a second backend has yet to collect. It keeps a net change for each group, not a list of operations, so it
+// cannot overflow. It is under Store.mu.
 type ledger struct {
 	groups map[backend.GroupID]*account
-	// tombstones have no account, unless the ledger is watched. The set is then empty.
+	// tombstones has the removed groups compactly, in place of entries in groups. It is empty while changes are
+	// recorded for a second backend, since all groups are then in groups.
 	tombstones tombstones.Set
-	// watched is set while a mirror collects the changes. attachment is that mirror's latest attachment, or nil.
+	// watched is set while changes are recorded for the copy to a second backend. attachment is the latest period of
+	// writing each batch to that backend, or nil.
 	watched    bool
 	attachment *attachment
 	changed    []backend.GroupID
@@ -98,24 +101,25 @@ type account struct {
 	// rewriting says that a batch which does more than append is being applied. Reads can see that batch before post
 	// has entered it here.
 	rewriting bool
-	// rewrites counts the updates that have replaced entries, for readers other than the mirror.
+	// rewrites counts the updates that have replaced entries, so that a reader can tell that the log has changed. The
+	// copy to a second backend uses change instead.
 	rewrites uint64
 }
 
-// change is what has happened to a group since the mirror last looked.
+// change is what has happened to a group since the copy to the second backend last collected its changes.
 type change struct {
 	// intact is the index up to which no entry has been replaced. erased says that the whole group was dropped.
 	intact uint64
 	erased bool
-	// given says that the writer has given the mirror backend some updates, which have left it with mirrored. withheld
-	// says that there were others, after those.
+	// given says that the writer has sent some of the group's updates to the second backend too, and mirrored is what
+	// that backend holds as a result. withheld says that later updates were not sent to it.
 	given, withheld bool
 	mirrored        extent
 }
 
 var noChange = change{intact: everything}
 
-// find returns a group's account, or nil. For a tombstone it may build a temporary account.
+// find returns the index's entry for a group, or nil. For a tombstone it may build a temporary one.
 func (l *ledger) find(g backend.GroupID) *account {
 	a := l.groups[g]
 	if a == nil {
@@ -143,7 +147,8 @@ func (l *ledger) enter(r backend.Replica) {
 	l.settle(r.Group, a)
 }
 
-// settle removes an account that holds only a tombstone, or nothing. The ledger must not be watched.
+// settle drops a group's entry from the index if it holds only a tombstone, which is stored compactly instead, or
+// nothing. Changes must not be being recorded for a second backend.
 func (l *ledger) settle(g backend.GroupID, a *account) {
 	if t, ok := tombstones.Of(a.state); ok && a.last == 0 {
 		l.tombstones.Put(t)
@@ -172,8 +177,8 @@ func (l *ledger) announce(updates []backend.Update) {
 	}
 }
 
-// post enters a synced update. given says that the mirror backend was given it too. It returns the blob that the group
-// no longer refers to, if any.
+// post records a synced update in the index. given says that the second backend was given it too. It returns the
+// snapshot that the group no longer refers to, if any.
 func (l *ledger) post(u *backend.Update, given bool) (superseded backend.BlobID) {
 	a := l.groups[u.Group]
 	if a == nil {
@@ -206,7 +211,7 @@ func (l *ledger) post(u *backend.Update, given bool) (superseded backend.BlobID)
 	return superseded
 }
 
-// collect calls visit for each changed account, and then resets its change.
+// collect calls visit for each group that has changed since the last call, and then resets its record of changes.
 func (l *ledger) collect(visit func(backend.GroupID, *account)) {
 	for _, g := range l.changed {
 		a := l.groups[g]
@@ -235,8 +240,8 @@ func (l *ledger) unwatch() {
 	}
 }
 
-// moved reports whether any of a group's entries from first to last may have been replaced or dropped
-// since the mirror last looked. If not, all that was read of them meanwhile, from either backend, is of one log.
+// moved reports whether any of a group's entries from first to last may have been replaced or dropped since the last
+// collect. If not, all that was read of them meanwhile, from either backend, is of one log.
 func (l *ledger) moved(g backend.GroupID, first, last uint64) bool {
 	a := l.groups[g]
 	return a == nil || a.rewriting || a.intact < last || a.state.Base.Index >= first

@@ -10,15 +10,16 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// When an instance is opened, its last batches may exist only in the copy files (copies.go). Opening it for writing
+// When a backend is opened, its last batches may exist only in their backup files (copies.go). Opening it for writing
 // stores those batches in the backend. Opening it read-only overlays them in memory, so that no offline tool exports,
 // or rolls back to, a shorter log than a start would have had.
 
-// lastCopies are the intact copies or stamps of an authority's last two batches, oldest first.
+// lastCopies is the intact content of the backup files of the primary backend's last two batches, oldest first. Each
+// holds a batch, or only records that it was synced.
 type lastCopies []batchCopy
 
-// leastSequence returns the lowest sync number that the authoritative backend may have, such that the copies supply
-// every later batch.
+// leastSequence returns the lowest batch number at which the primary backend's log may end, such that the backup copies
+// supply every later batch.
 func (copies lastCopies) leastSequence() (least uint64) {
 	for _, c := range slices.Backward(copies) {
 		if least = max(least, c.Sequence); least == c.Sequence && !c.stamp {
@@ -38,11 +39,11 @@ func (copies lastCopies) after(sequence uint64) (batches []backend.Batch) {
 	return batches
 }
 
-// copiesFor returns those of the authoritative backend's copies that may be restored into the rollback mirror backend
-// too. That needs a witness (the durable record that the mirror has every acknowledged write), since nothing else shows
-// that the mirror's sync number still refers to one of the authority's batches. If the witness is the file with notes,
-// a batch without a synced note is left out: it was not acknowledged, and the mirror could not be checked against
-// anything after it.
+// copiesFor returns those backup copies of the primary's last batches that may also be restored into the backend that
+// is kept for a rollback. That needs the durable record that this backend has every acknowledged write, since nothing
+// else shows that its batch number still refers to one of the primary's batches. If that record is the file WITNESS, a
+// batch whose checksum file was not synced is left out: it was not acknowledged, and the backend could not be checked
+// against anything after it.
 func (s *Store) copiesFor(mirror *instance) lastCopies {
 	r := s.current()
 	return slices.DeleteFunc(s.readCopies(r.Authority), func(c batchCopy) bool {
@@ -54,8 +55,8 @@ func (s *Store) copiesFor(mirror *instance) lastCopies {
 	})
 }
 
-// lacksCopied reports whether the copy files show that an opened mirror lacks a batch which its witness (the durable
-// record that the mirror has every acknowledged write) had promised.
+// lacksCopied reports whether the batch backup files show that the second backend lacks a batch which it was recorded
+// as having synced.
 func (s *Store) lacksCopied(mirror *instance) bool {
 	sequence := mirror.Sequence()
 	return slices.ContainsFunc(s.readCopies(s.current().Authority), func(c batchCopy) bool { return sequence < c.Sequence-1 }) ||
@@ -76,8 +77,8 @@ func openReaching(driver backend.Driver, o backend.Options) (backend.Backend, er
 	return b, nil
 }
 
-// putBack gives a newly opened instance the copied batches that it lacks. With onlyShown it overlays them in memory
-// instead of writing them.
+// putBack restores into a newly opened backend the batches that it lacks, from their backup copies. With onlyShown it
+// overlays them in memory instead of writing them.
 func (i *instance) putBack(copies lastCopies, onlyShown bool) (err error) {
 	batches := copies.after(i.Sequence())
 	if len(batches) == 0 {

@@ -27,7 +27,8 @@ func (s *Store) notePath(name string) (string, error) {
 	return filepath.Join(s.options.Dir, notesFolder, name), s.Err()
 }
 
-// noteOwner returns the prefix of a note's body, which ties the note to its name, a store id and the cluster.
+// noteOwner returns the prefix of a file that [Store.SaveNote] writes, which ties the file to its name, a store id and
+// the cluster.
 func (s *Store) noteOwner(name string, id uint64) []byte {
 	return field.AppendBytes(field.AppendUint(field.AppendUint(nil, id), s.current().ClusterID), name)
 }
@@ -79,8 +80,8 @@ func (s *Store) LastingNote(name string) ([]byte, error) {
 	return data, err
 }
 
-// keepingNotes calls changeID, and then saves the notes again under the store's new id. The running application would
-// not do that itself.
+// keepingNotes calls changeID, and then saves the application's small files (see [Store.SaveNote]) again under the
+// store's new id. The running application would not do that itself.
 func (s *Store) keepingNotes(changeID func() error) error {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()

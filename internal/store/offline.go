@@ -13,13 +13,14 @@ import (
 )
 
 // This file, audit.go, rollback.go and import.go have the tools for a stopped store. They take the store's lock, and
-// use the backends in the roles that STORE gives them. Except for Import, they take the cluster and the host from STORE
-// if the options leave those out. They ignore the floors, since they interpret no entry.
+// use the backends in the roles that the STORE file gives them. Except for Import, they take the cluster and the host
+// from STORE if the options leave those out. They ignore the minimum feature levels that the store requires, since they
+// interpret no entry.
 
 // Report is documented in package status.
 type Report = status.StoreReport
 
-// view calls do on a store whose authority is open for reading. It changes nothing.
+// view calls do on a stopped store whose primary backend is open for reading. It changes nothing.
 func view(o Options, do func(*Store) error) error {
 	s, err := begin(o, false, func(s *Store) error {
 		if err := s.admitOffline(); err != nil {
@@ -68,7 +69,7 @@ func (s *Store) checkLogEnd(sequence uint64) error {
 		backend.ErrDamaged, saved, r.Authority.Backend, sequence, errLostEnd)
 }
 
-// Inspect describes a stopped store and the replicas in its authority.
+// Inspect describes a stopped store and the replicas in its primary backend.
 func Inspect(o Options) (report Report, err error) {
 	err = view(o, func(s *Store) error {
 		r := s.current()
@@ -88,7 +89,8 @@ func Inspect(o Options) (report Report, err error) {
 	return report, err
 }
 
-// ReadNote returns a stopped store's note. It opens no backend, and so cannot tell whether the disk is an old copy.
+// ReadNote returns a file that the application saved with [Store.SaveNote], from a stopped store. It opens no backend,
+// and so cannot tell whether the disk is an old copy.
 func ReadNote(o Options, name string) ([]byte, error) {
 	s, err := begin(o, false, func(*Store) error { return nil })
 	if err != nil {
@@ -169,8 +171,8 @@ func (s *Store) export(p record.Place, w io.Writer) error {
 	return nil
 }
 
-// leaveOutVoid drops the diverged replicas, whose void snapshots hold no state. It returns ErrThin for any other thin
-// snapshot.
+// leaveOutVoid drops the replicas whose state was found to differ from their peers', and whose snapshot was therefore
+// replaced by an empty one. It returns ErrThin for any other snapshot that omits the application's state.
 func (p *parts) leaveOutVoid() error {
 	var full []backend.Replica
 	for _, r := range p.replicas {

@@ -10,19 +10,20 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A command that drops the mirror backend is written to STORE only once the authoritative backend has been found
-// complete. Until then the file ORDERED holds the command, so that it survives a restart. The file names the boot, so
-// it lapses at any start of an earlier build, which ignores it.
+// A command that deletes the second backend is written to the STORE file only once the primary has been checked to hold
+// all the data. Until then the file ORDERED holds the command, so that it survives a restart. The file names the random
+// id of the store's latest start, so it lapses at any start of an earlier build, which ignores it.
 
 const orderedName, orderedMagic = "ORDERED", "AFLOATD1"
 
-// order is a command that waits for that check. It migrates to the backend to, or only drops the mirror if to is "".
+// order is an operator's command that waits until the primary backend has been checked for damage. It migrates to the
+// backend to, or only deletes the second backend if to is "".
 type order struct{ to, dir string }
 
 func (s *Store) orderedPath() string { return filepath.Join(s.options.Dir, orderedName) }
 
-// saveOrder durably records an order, unless another command has intervened. It does nothing without Run, since the
-// command then does the check itself, at once.
+// saveOrder durably records a command that must wait for a check of the primary backend, unless another command has
+// intervened. It does nothing without Run, since the command then does the check itself, at once.
 func (s *Store) saveOrder(o *order, commands uint64) error {
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()
@@ -33,8 +34,9 @@ func (s *Store) saveOrder(o *order, commands uint64) error {
 	return s.carryOrder(s.current().Boot)
 }
 
-// carryOrder writes the pending order, if there is one, as valid for both the boot in STORE and nextBoot. A start calls
-// it before it writes its own boot to STORE.
+// carryOrder rewrites the operator's waiting command, if there is one, so that it stays valid across this start. The
+// file names both the previous start's id, which is in the STORE file, and this start's, nextBoot. A start calls it
+// before it writes its own id to STORE.
 func (s *Store) carryOrder(nextBoot uint64) error {
 	o, r := s.ordered.Load(), s.current()
 	if o == nil {
@@ -44,7 +46,8 @@ func (s *Store) carryOrder(nextBoot uint64) error {
 	return disk.ReplaceFile(s.fs, s.orderedPath(), record.Seal(field.AppendBytes(field.AppendBytes(b, o.to), o.dir)))
 }
 
-// forgetOrder durably withdraws an order, unless another has taken its place or the store has stopped.
+// forgetOrder durably withdraws the operator's waiting command, unless another has taken its place or the store has
+// stopped.
 func (s *Store) forgetOrder(o *order) error {
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()
@@ -54,8 +57,8 @@ func (s *Store) forgetOrder(o *order) error {
 	return errors.Join(ignoreAbsent(s.fs.Remove(s.orderedPath())), s.fs.SyncDir(s.options.Dir))
 }
 
-// recallOrder reads the pending order, and must be called before a start changes STORE. An unreadable file counts as no
-// order.
+// recallOrder reads the operator's waiting command from the file ORDERED, and must be called before a start changes the
+// STORE file. An unreadable file counts as no command.
 func (s *Store) recallOrder() {
 	b, _ := disk.ReadFile(s.fs, s.orderedPath())
 	body, err := record.Unseal(b, orderedMagic)

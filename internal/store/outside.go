@@ -12,16 +12,18 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// An instance outside the store's folder is covered neither by the store's lock nor by the pin on that folder, and
-// every copy of the store refers to it too. So it is pinned separately, and has an owner file beside it, which is
-// locked while the instance is written or deleted. The owner file says in which store folder the host last ran. An
-// offline tool may change the instance only from that folder. A host takes the instance over when it opens it, since
-// its store may have been moved, unless another host still runs in the former folder.
+// A backend may lie outside the store's folder. It is then covered neither by the store's lock nor by the check that
+// the folder has not been replaced, and every copy of the store refers to it too. So it is checked separately, and has
+// an owner file beside it, which is locked while the backend is written or deleted.
+//
+// The owner file says in which store folder the host last ran. An offline tool may change the backend only from that
+// folder. A host takes the backend over when it opens it, since its store may have been moved, unless another host
+// still runs in the former folder.
 
 const ownerMagic = "AFLOATO1"
 
-// outside has the pin and the locks that a store holds on a backend instance outside its folder. The zero value holds
-// nothing.
+// outside has the locks that a store holds on a backend outside its own folder, and a handle that detects if that
+// backend's folder is replaced. The zero value holds nothing.
 type outside struct {
 	pinned *disk.Pinned
 	held   []io.Closer
@@ -44,7 +46,7 @@ func (o *outside) release() {
 // isReplaced reports whether the backend instance's folder has been moved, deleted or mounted over.
 func (o *outside) isReplaced() bool { return o.pinned != nil && o.pinned.Check() != nil }
 
-// isOutside reports whether an instance is outside the store's folder. It is false on a simulated disk, whose folders
+// isOutside reports whether a backend lies outside the store's folder. It is false on a simulated disk, whose folders
 // have no identity.
 func (s *Store) isOutside(p record.Place) bool { return p.Parent != "" && s.pinned != nil }
 
@@ -54,8 +56,8 @@ func (s *Store) isHost() bool {
 	return s.serving || s.starting
 }
 
-// holdOutside pins and locks an outside instance before it is opened for writing. It holds nothing if the folder is
-// missing, which the backend will report.
+// holdOutside locks a backend that lies outside the store's folder, and starts to watch its folder for replacement,
+// before it is opened for writing. It holds nothing if the folder is missing, which the backend will report.
 func (s *Store) holdOutside(o *outside, p record.Place) error {
 	if !s.isOutside(p) {
 		return nil
@@ -143,7 +145,7 @@ func (s *Store) mayDelete(p record.Place) error {
 	return s.lockForDeletion(&o, p)
 }
 
-// removeInstance is the only way in which a backend instance's folder is deleted.
+// removeInstance deletes a backend's folder. No other code may do that.
 func (s *Store) removeInstance(fsys disk.FS, p record.Place) error {
 	for _, other := range s.current().Places() { // An earlier build allowed one backend inside another's folder.
 		if dir := p.Dir(s.options.Dir); other.Parent != "" && s.liesIn(other.Parent, dir) {

@@ -10,24 +10,26 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A mirror backend's own sync number does not always show that it is newer than its authority (newer_mirror.go): it has
-// none while it catches up, and the release may be unable to open it. So while the two are in different folders, a
-// small file REACHED beside each records the authority's sync number. Like the number in STORE it is never too high, so
-// a failure to write it only loses evidence.
+// A second backend that is ahead of the primary shows that the primary was restored from a backup (newer_mirror.go).
+// But its own batch number does not always show that: it has none while it catches up, and the release may be unable to
+// open it. So while the two are in different folders, a small file REACHED beside each records the primary's last batch
+// number. Like the number in the STORE file it is never too high, so a failure to write it only loses evidence.
 
 const (
 	reachedMagic = "AFLOATR1"
-	// reachedInterval is how far the files may lag while the mirror backend has a sync number of its own.
+	// reachedInterval is how far the batch number in the REACHED files may lag, while the second backend records a
+	// batch number of its own.
 	reachedInterval = time.Second
 )
 
-// reachedNote is what was last written to those files, and when it is next due.
+// reachedNote is what was last written to the REACHED files, and when the next write is due.
 type reachedNote struct {
 	pair, sequence, generation uint64
 	dueAt                      time.Duration
 }
 
-// noteReached brings the files up to date. The file beside the mirror is not written until checkNotNewer has read it.
+// noteReached writes the primary backend's last batch number to the REACHED file beside each backend. The file beside
+// the second backend is not written until checkNotNewer has read it.
 func (m *mirror) noteReached(r *record.Record) {
 	s := m.s
 	if !r.Mirror.Created || r.Mirror.Parent == r.Authority.Parent {
@@ -77,9 +79,10 @@ func overwrite(fsys disk.FS, path string, content []byte) error {
 	return errors.Join(err, f.Close())
 }
 
-// readReached returns a sync number that the authoritative backend is known to have made durable, from the file beside
-// its mirror backend, or 0. A stale rollback lowers the authority's number, and an earlier build may then form the same
-// pair again without updating the file. So the file is ignored if STORE was written later and yet has a lower number.
+// readReached returns a batch number that the primary backend is known to have made durable, from the REACHED file
+// beside the second backend, or 0. A forced rollback lowers the primary's number, and an earlier build may then pair
+// the same two backends again without updating the file. So the file is ignored if the STORE file was written later and
+// yet has a lower number.
 func (s *Store) readReached(r *record.Record) uint64 { return s.reachedBeside(r.Mirror, r) }
 
 func (s *Store) reachedBeside(p record.Place, r *record.Record) uint64 {

@@ -16,18 +16,18 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// Each batch that a mirror is given is read back, and compared in its canonical form. The process can be killed between
-// the write and the comparison, and the old release cannot read the authority to make up for that. So a note with a
-// checksum of what the batch should leave is first written beside the watermark, and whoever opens the mirror after a
-// kill compares it with that note.
+// Each batch that the second backend is given is read back, and compared in a backend-independent encoding. The process
+// can be killed between the write and the comparison, and the old release cannot read the primary backend to make up
+// for that. So a checksum of what the batch should leave (a note) is first written to a file that outlives the process.
+// Whoever opens the second backend after a kill compares it with that note.
 //
-// For a mirror with Driver.Previews, the bytes of each batch are compared before they are written, and only its group
+// For a backend with Driver.Previews, the bytes of each batch are compared before they are written, and only its group
 // records are read back.
 
 const lastBatchMagic = "AFLOATB1"
 
-// lastBatchName returns the name of a batch's note. Two files are used in turn, since a start that undoes a batch must
-// keep that batch's note until the undo is done.
+// lastBatchName returns the name of the file that holds a batch's checksum. Two files are used in turn, since a start
+// that undoes a batch must keep that batch's checksum until the undo is done.
 func lastBatchName(host backend.HostID, store, sequence uint64) string {
 	return fmt.Sprintf("host-%d-%016x.%d.batch", host, store, sequence%2)
 }
@@ -57,8 +57,8 @@ func recordsAfter(updates []backend.Update, before func(backend.GroupID) extent)
 	return records
 }
 
-// portionsOf returns everything that a batch leaves in a backend, without the entries that it drops again. records
-// comes from recordsAfter.
+// portionsOf returns the entries and group records that a batch leaves in a backend, without the entries that it drops
+// again. records comes from recordsAfter.
 func portionsOf(updates []backend.Update, records map[backend.GroupID]extent) []portion {
 	portions := make([]portion, 0, len(updates))
 	intact := map[backend.GroupID]uint64{} // how much of each log the later updates have left alone
@@ -79,7 +79,7 @@ func portionsOf(updates []backend.Update, records map[backend.GroupID]extent) []
 	return portions
 }
 
-// span locates a portion. first is 0 if the portion is a record.
+// span identifies a range of one group's log entries, or the group's state record if first is 0.
 type span struct {
 	group       backend.GroupID
 	first, last uint64
@@ -198,8 +198,8 @@ func sameEntry(a, b backend.Entry) bool {
 	return a.Index == b.Index && a.Term == b.Term && a.Kind == b.Kind && a.Level == b.Level && bytes.Equal(a.Data, b.Data)
 }
 
-// compareReadBack reads back the portions that the mirror backend's last batch should have left, and compares them. It
-// skips entries that were previewed.
+// compareReadBack reads back what the second backend's last batch should have left, and compares it. With previews it
+// skips the entries, which were compared before they were written.
 func (i *instance) compareReadBack(portions []portion, previews bool) error {
 	for n := range portions {
 		ours, at := &portions[n], portions[n].span()
@@ -221,8 +221,8 @@ func (i *instance) compareReadBack(portions []portion, previews bool) error {
 	return nil
 }
 
-// lastBatchFiles are the two notes, beside the sync watermark, that describe the last batches which a mirror backend
-// was given.
+// lastBatchFiles are the two files, in the runtime folder, with the checksums of the last two batches that the second
+// backend was given.
 type lastBatchFiles struct {
 	mu sync.Mutex
 	// files are named after the store id in store, which a start may change. Each is nil until it is needed.
@@ -230,8 +230,8 @@ type lastBatchFiles struct {
 	files [2]disk.File
 }
 
-// encodeNote appends a batch's note: a length, and then the sync number, the span of each portion and one checksum of
-// all portions.
+// encodeNote appends the content of a batch's checksum file: a length, and then the batch number, the group and index
+// range of each portion, and one checksum of all portions.
 func encodeNote(to []byte, sequence uint64, portions []portion, scratch *[]byte) []byte {
 	b, sum := field.AppendUint(field.AppendUint([]byte(lastBatchMagic), sequence), len(portions)), uint32(0)
 	for i := range portions {
@@ -243,8 +243,8 @@ func encodeNote(to []byte, sequence uint64, portions []portion, scratch *[]byte)
 	return field.AppendBytes(to, record.Seal(field.AppendUint(b, sum)))
 }
 
-// noteLastBatch writes a batch's note beside the sync watermark. If that fails, it only removes the old file. A missing
-// note makes a rollback impossible only after a kill during this very batch.
+// noteLastBatch writes a batch's checksum file to the runtime folder. If that fails, it only removes the old file. A
+// missing file makes a rollback impossible only after a kill during this very batch.
 func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	f := &s.lastBatch
 	f.mu.Lock()
@@ -271,8 +271,8 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	}
 }
 
-// removeLastBatchNotes deletes the notes after the mirror backend has been deleted. It ignores failures, since a
-// leftover note does no harm.
+// removeLastBatchNotes deletes the batch checksum files after the second backend has been deleted. It ignores failures,
+// since a leftover file does no harm.
 func (s *Store) removeLastBatchNotes() {
 	f := &s.lastBatch
 	f.mu.Lock()
@@ -284,8 +284,8 @@ func (s *Store) removeLastBatchNotes() {
 	}
 }
 
-// comparedUpTo reports whether a mirror backend has every batch up to marked, the sync watermark's sync number, and has
-// stored its last batch correctly. marked may also be the constant witnessed.
+// comparedUpTo reports whether the second backend has every batch up to the number marked, and has stored its last
+// batch correctly. marked comes from the watermark file, or is the constant witnessed.
 func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	sequence := mirror.Sequence()
 	switch {
@@ -303,7 +303,8 @@ func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	return same || !noted && sequence == marked // without a note, the last batch was acknowledged, and so was compared
 }
 
-// openNote reports whether a note is intact and is for the given sync number, and returns a reader of the rest of it.
+// openNote reports whether the content of a batch's checksum file is intact and is for the given batch number, and
+// returns a reader of the rest of it.
 func openNote(note []byte, sequence uint64) (field.Reader, bool) {
 	file := field.NewReader(note)
 	body, err := record.Unseal(file.Bytes(), lastBatchMagic)
@@ -312,8 +313,8 @@ func openNote(note []byte, sequence uint64) (field.Reader, bool) {
 	return in, matches
 }
 
-// matchesNote reports whether a note is for the mirror backend's last batch, and if so whether the mirror holds what
-// that batch should have left.
+// matchesNote reports whether note, the content of a batch's checksum file, is for the backend's last batch, and if so
+// whether the backend holds what that batch should have left.
 func matchesNote(mirror backend.Backend, note []byte) (noted, same bool) {
 	in, noted := openNote(note, mirror.Sequence())
 	if !noted {
@@ -330,7 +331,7 @@ func matchesNote(mirror backend.Backend, note []byte) (noted, same bool) {
 	return true, in.Uint() == uint64(sum) && in.End() == nil
 }
 
-// close needs mu, unless the store has stopped.
+// close closes both files. It needs mu, unless the store has stopped.
 func (f *lastBatchFiles) close() (err error) {
 	for i, file := range f.files {
 		if f.files[i] = nil; file != nil {

@@ -6,10 +6,11 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A verification says what the device held when it was read, which may be days ago. So a switch reads again everything
-// that was verified before the switch was requested. That reads only the mirror backend: the entries after the snapshot
-// are compared with the checksums that were found equal earlier, and everything else with its own checksums. The
-// earlier results stay valid meanwhile, so the mirror stays attached, and VERIFIED unchanged.
+// A verification says what the device held when it was read, which may be days ago. So a switch of backends reads again
+// everything that was verified before the switch was requested. That reads only the second backend: the entries after
+// the snapshot are compared with the checksums that were found equal earlier, and everything else with its own
+// checksums. The earlier results stay valid meanwhile, so that backend keeps getting every batch, and the file VERIFIED
+// is unchanged.
 
 // doubt marks everything that is verified so far to be read again.
 func (c *shadow) doubt() {
@@ -31,7 +32,8 @@ func (c *shadow) inDoubt() bool {
 	return first <= last
 }
 
-// rereadNext reads again the next entries in doubt: about maxBytes of them, or more if one checksum covers more.
+// rereadNext reads the next of the verified entries that must be read again before a switch of backends: about maxBytes
+// of them, or more if one checksum covers more.
 func (c *shadow) rereadNext(mirror backend.Source, maxBytes int) (count, bytes int, err error) {
 	first, last := c.toReread()
 	if i := slices.IndexFunc(c.sums, func(d digest) bool { return d.last >= first }); i >= 0 {

@@ -2,17 +2,17 @@ package store
 
 import "github.com/afloat-raft/afloat/backend"
 
-// A rollout restarts a host and then migrates it. The restart reads every snapshot and checks its SHA-256. The switch
-// would do the same again, which is most of a large host's migration. So such a start reads the snapshots from the
-// device, and a switch may be requested as of that start. That switch reads only the shared snapshots that no restore
-// has verified. Any other switch reads them all.
+// A rolling upgrade restarts a host and then migrates it to another backend. The restart reads every snapshot and
+// checks its SHA-256. The switch of backends would do the same again, which is most of a large host's migration. So
+// such a start reads the snapshots from the device, and the switch may be told to rely on that. Of the snapshot files
+// that both backends share, it then reads only those that no restore has verified. Any other switch reads them all.
 
 // restoreReads records which snapshots a restore has verified. It is under Store.mu.
 type restoreReads struct {
 	// sound has the live snapshots that were read whole from the device since the store was opened.
 	sound map[backend.BlobID]bool
-	// count says that those restores count for the pending switch. It is set from MigrateSinceStart until the next
-	// command.
+	// count says that the pending switch of backends may skip the snapshots in sound. It is set from MigrateSinceStart
+	// until the next command.
 	count bool
 }
 
@@ -26,8 +26,8 @@ func (s *Store) MigrateSinceStart(to, dir string) error {
 	return err
 }
 
-// leaveCache evicts the snapshot from the page cache before a restore, if a switch is expected. It reports whether the
-// reads will come from the device.
+// leaveCache evicts the snapshot from the page cache before a restore, if a switch of backends is expected, so that the
+// restore also verifies it for that switch. It reports whether the reads will come from the device.
 func (r *SnapshotReader) leaveCache() (left bool) {
 	if r.s.options.ExpectsSwitch && r.header.Chunks() > 1 { // A small snapshot costs the switch little, and a host may have very many.
 		_ = r.use(func(home *instance) error { // the following read reports any error

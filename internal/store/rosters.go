@@ -12,7 +12,8 @@ import (
 
 const rostersName, rostersMagic = "ROSTERS", "AFLOATL1"
 
-// ReadRosters returns the rosters that were saved last. If the file cannot be read, it logs that and returns none.
+// ReadRosters returns the lists of the other hosts known to this store, as they were saved last. If the file cannot be
+// read, it logs that and returns none.
 func (s *Store) ReadRosters() (rosters runs.Rosters) {
 	if err := s.readSealed(rostersName, rostersMagic, func(in *field.Reader) { rosters = runs.ReadRosters(in) }); err != nil {
 		s.log.Error("this host has lost its list of the hosts that it knew, so after this reboot it waits for all but one; check the disk", "file", rostersName, "err", err)
@@ -21,7 +22,8 @@ func (s *Store) ReadRosters() (rosters runs.Rosters) {
 	return rosters
 }
 
-// SaveRosters makes the rosters durable. Only one call may run at a time. It does not draw on the reserve.
+// SaveRosters durably saves the lists of the other hosts known to this store. Only one call may run at a time. It does
+// not use the disk space that is reserved for a full disk.
 func (s *Store) SaveRosters(rosters runs.Rosters) error {
 	if err := s.Err(); err != nil {
 		return err

@@ -31,17 +31,17 @@ func (s *Store) openRuntime(create bool) error {
 	return nil
 }
 
-// renewRuntime recreates the sync watermark and its folder if they were deleted. It closes the notes of the last batch,
-// which are the store's only other files there.
+// renewRuntime recreates the runtime folder and the watermark file in it, if they were deleted. It closes the checksum
+// files of the last batches, which are the store's only other files there.
 func (s *Store) renewRuntime() {
 	s.lastBatch.mu.Lock()
 	defer s.lastBatch.mu.Unlock()
 	s.mark.Renew(s.options.RuntimeDir, s.lastBatch.close)
 }
 
-// The file RUNTIME names the folder in which the host last kept its sync watermark, so that an offline tool need not be
-// told. It is only a hint: that folder must pass the usual checks, and a watermark there counts only if its store id
-// and boot match.
+// The file RUNTIME names the folder in which the host last kept its watermark (the record of how far its disk is
+// synced), so that an offline tool need not be told. It is only a hint: that folder must pass the usual checks, and a
+// watermark there counts only if it names this store and its last start.
 const (
 	runtimeName  = "RUNTIME"
 	runtimeMagic = "AFLOATD1"

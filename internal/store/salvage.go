@@ -12,16 +12,17 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A start whose authority is too damaged to open salvages it. It copies what can be read into a new instance of the
-// same backend, makes that the authority in one write of STORE, and moves the damaged folder to set-aside/, where only
-// an operator deletes it.
+// A start whose primary backend is too damaged to open salvages it. It copies what can be read into a new backend of
+// the same type, makes that the primary in one write of the STORE file, and moves the damaged folder to set-aside/,
+// where only an operator deletes it.
 //
 // Each salvaged replica is one that the store once had, perhaps with only a prefix of its log. But the lost data may
 // have been any group's vote or acknowledged entry, or a whole group. So the store goes on exactly as an old copy of
-// its disk does: every replica is stale, and the store takes a new id and loses its acceptance.
+// its disk does: every replica is marked as out of date, and the store takes a new id and loses the operator's
+// confirmation that it is the host's real one.
 
-// salvage replaces an authority that failed to open with the given cause. If it cannot, or should not, it returns that
-// cause, and leaves the authoritative backend as it was.
+// salvage replaces a primary backend that failed to open, with the given cause, by a copy of its readable parts. If it
+// cannot, or should not, it returns that cause, and leaves the backend as it was.
 func (s *Store) salvage(cause error) error {
 	r := s.current()
 	driver, _ := s.options.driver(r.Authority.Backend)
@@ -64,8 +65,9 @@ func (s *Store) salvage(cause error) error {
 	return nil
 }
 
-// hasWayBack reports whether the store has a rollback mirror backend that opens. If that mirror is complete, an offline
-// rollback loses no write and no standing (whether the disk is known to be current), unlike a salvage.
+// hasWayBack reports whether the store has a backend that is kept for a rollback, and that opens. If that backend is
+// complete, an offline rollback to it is better than salvaging the damaged one: it loses no write, and marks no replica
+// as out of date.
 func (s *Store) hasWayBack() bool {
 	r := s.current()
 	return r.WayBack && r.Mirror.Created && r.Mismatch == "" && s.tryOpening(r.Mirror, readOnly) == nil
@@ -99,8 +101,8 @@ func (s *Store) openRemains(p record.Place) (backend.Remains, error) {
 	return driver.Salvage(backend.Options{Dir: p.Dir(s.options.Dir), Instance: p.Instance, FS: s.fs, IsLastHistory: s.recallEpochs(), Logger: s.log.With("backend", p.Backend)})
 }
 
-// copyRemains fills a new backend instance with stale replicas. Meanwhile STORE lists that instance in Dropping, so
-// that it is deleted after a crash.
+// copyRemains fills a new backend with the readable parts of a damaged one, and marks the replicas as out of date.
+// Meanwhile the STORE file lists the new backend in Dropping, so that it is deleted after a crash.
 func (s *Store) copyRemains(remains backend.Remains, replicas []backend.Replica, fresh record.Place) error {
 	for _, wreck := range s.current().Dropping {
 		_ = s.deleteDropped(wreck) // This only makes room.
@@ -170,8 +172,8 @@ func copyBlob(from backend.Source, to backend.Backend, id backend.BlobID, chunks
 	return nil
 }
 
-// setDamagedAside moves a former authority's folder to set-aside/ on its own disk, and returns where the folder is now.
-// STORE no longer names it, so it is safe even if the move fails.
+// setDamagedAside moves the folder of a damaged former primary backend to set-aside/ on its own disk, and returns where
+// the folder is now. The STORE file no longer names it, so it is safe even if the move fails.
 func (s *Store) setDamagedAside(p record.Place) string {
 	dir := p.Dir(s.options.Dir)
 	aside := filepath.Join(filepath.Dir(dir), asideFolder, filepath.Base(dir)+remainsSuffix)

@@ -10,17 +10,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A host may start on an old STORE while another volume is not yet mounted. That STORE may list the backend on that
-// volume as the mirror, although it has since been the authority. Sync numbers (newer_mirror.go) reveal that only until
-// the host has written past them. So a file SERVED, beside an authority outside the store's folder, names the last run
-// that it served. No store changes or deletes that backend unless its own history has that run.
+// A host may start on an old copy of its STORE file while another volume is not yet mounted. That file may list the
+// backend on that volume as a mere mirror, although it has since been the primary. Batch numbers (newer_mirror.go)
+// reveal that only until the host has written past them. So a file SERVED, beside a primary backend outside the store's
+// folder, names the last start of the store in which that backend served. No store changes or deletes the backend
+// unless its own history has that start.
 //
-// An outside backend without such a file is deleted only by a run that has created or opened it. Any other run
+// An outside backend without such a file is deleted only by a process that has created or opened it. Any other process
 // quarantines it.
 
 const servedMagic = "AFLOATZ1"
 
-// noteServed writes SERVED after a start or a switch. A failure only loses evidence, and is retried.
+// noteServed writes the file SERVED, which records that the primary backend has served since this start. It runs after
+// a start or a switch of backends. A failure only loses evidence, and is retried.
 func (m *mirror) noteServed(r *record.Record) {
 	s := m.s
 	if r.Authority == m.served || s.options.Now() < m.servedAt || !s.isServing() {
@@ -38,8 +40,9 @@ func (m *mirror) noteServed(r *record.Record) {
 	m.served = r.Authority
 }
 
-// keepIfServedLater is called before a mirror is opened, or a former one is deleted. If that backend has served a run
-// which this disk's history lacks, it is recorded as kept instead, and the store stops.
+// keepIfServedLater is called before a second backend is opened, or an abandoned one is deleted. If that backend has
+// served in a start of the store that this disk's history lacks, it is protected from deletion instead, and the store
+// stops.
 func (s *Store) keepIfServedLater(p record.Place) error {
 	if p.Parent == "" {
 		return nil
@@ -73,9 +76,10 @@ func (s *Store) readServed(p record.Place) (runs.Point, bool) {
 	return runs.Point{Store: n[0], Run: n[1], Generation: n[2]}, true
 }
 
-// forgetServedEarlier is for a start that has found no RUNS. It deletes the SERVED files whose runs have led to this
-// disk. Only this start can tell which those are, and it may never open the mirror backend, as when that is paused.
-// Without STORE.sum, no build that writes SERVED has run here, so an upgrade need not wait for any mirror's volume.
+// forgetServedEarlier is for a start that has found no RUNS file, the history of the store's starts. It deletes the
+// SERVED files that name starts which have led to this disk. Only this start can tell which those are, and it may never
+// open the second backend, as when work on that is paused. Without STORE.sum, no build that writes SERVED has run here,
+// so an upgrade need not wait for any other volume.
 func (s *Store) forgetServedEarlier() {
 	if len(s.current().MirrorsOutside()) == 0 || disk.Lost(s.fs, filepath.Join(s.options.Dir, record.SumName), nil) {
 		return
@@ -98,7 +102,7 @@ func (s *Store) forgetServed(p record.Place) error {
 }
 
 // setAsideIfUnknown quarantines a backend outside the store's folder, by moving it to set-aside/ there. It does nothing
-// if this run knows that the backend has no write which the store lacks.
+// if this process knows that the backend has no write which the store lacks.
 func (s *Store) setAsideIfUnknown(p record.Place) error {
 	dir := p.Dir(s.options.Dir)
 	if _, known := s.expendable.Load(p.Instance); known || p.Parent == "" {

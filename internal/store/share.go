@@ -10,15 +10,15 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A snapshot is written to one backend, and passed to the other as soon as it is finished: by a hard link if they can
-// share the file, and otherwise by a copy that is read back. So the mirror has the snapshot before any state refers to
-// it, and a switch need not wait for a snapshot that is being written.
+// While a store has two backends, a snapshot is written to one, and passed to the other as soon as it is finished: by a
+// hard link if they can share the file, and otherwise by a copy that is read back. So the second backend has the
+// snapshot before any state refers to it, and a switch of backends need not wait for a snapshot that is being written.
 
 const (
 	// sharePatience is how long a snapshot waits for the other backend to take one chunk.
 	sharePatience = 5 * time.Second
-	// A mirror backend gets no new snapshots while it has more undeleted dead ones than one for each group, plus
-	// spareSnapshots.
+	// spareSnapshots bounds the obsolete snapshots that the second backend has yet to delete. It gets no new snapshots
+	// while it has more of them than one for each group, plus spareSnapshots.
 	spareSnapshots = 64
 )
 
@@ -38,7 +38,8 @@ const (
 // hasWhole reports whether the backend instance is known to have all of a snapshot. It needs mu.
 func (i *instance) hasWhole(id backend.BlobID) bool { return i != nil && i.arrivals[id] > arriving }
 
-// inheritArrivals carries the record of complete snapshots over to a reopened mirror. They count as not yet read back.
+// inheritArrivals carries the list of complete snapshots over to the second backend after it was reopened. They count
+// as not yet read back.
 func (m *mirror) inheritArrivals(before *instance) {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
@@ -49,8 +50,8 @@ func (m *mirror) inheritArrivals(before *instance) {
 	}
 }
 
-// share passes a finished snapshot to the other backend. It fails only if the authority then lacks the snapshot, which
-// can happen after a switch.
+// share passes a finished snapshot to the other backend. It fails only if the primary then lacks the snapshot, which
+// can happen if the backends have switched roles since the snapshot began.
 func (w *SnapshotWriter) share(home *instance) error {
 	s := w.s
 	s.mu.Lock()
@@ -158,8 +159,8 @@ func transferBlob(blob backend.Blob, from, to *instance, progressed func()) (arr
 	return copied, nil
 }
 
-// readLinked reads a newly linked snapshot from the device at once, so that a series of new snapshots cannot keep
-// delaying a switch. If the read fails, the mirror's pass finds out why.
+// readLinked verifies a newly hard-linked snapshot by reading it from the device at once, so that a series of new
+// snapshots cannot keep delaying a switch of backends. If the read fails, the regular verification finds out why.
 func (i *instance) readLinked(blob backend.Blob, progressed func()) arrival {
 	i.evictBlob(blob.BlobID)
 	for n := range blob.Chunks {

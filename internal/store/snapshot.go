@@ -13,20 +13,20 @@ import (
 // durable state refers to it. A dead blob never becomes live again. blobHolds is under Store.mu.
 type blobHolds struct {
 	held map[backend.BlobID]*blobHold
-	// writers counts unreleased writers.
+	// writers counts the SnapshotWriters that have not been released.
 	writers  int
 	last     uint64 // the last number given out
 	doubtful []backend.BlobID
-	// mirrored are the blobs that the mirror backend keeps even when they are dead, because one of its own states
-	// refers to them, or is about to.
+	// mirrored lists the snapshots that the second backend keeps even when the primary no longer needs them, because
+	// one of its own states refers to them, or is about to.
 	mirrored map[backend.BlobID]bool
 }
 
 type blobHold struct {
 	count int
-	// home is the backend instance that has the blob. It is the authoritative backend, except for a blob that was
-	// unfinished, or no longer referred to, at the time of a switch. It is nil for an unfinished blob whose home has
-	// been closed.
+	// home is the backend that has the snapshot. It is the primary, except for a snapshot that was unfinished, or no
+	// longer referred to, when the backends switched roles. It is nil for an unfinished snapshot whose backend has been
+	// closed.
 	home *instance
 	// unfinished is set until the blob's SnapshotWriter has finished it, and unsaved from then until that writer is
 	// released.
@@ -37,7 +37,7 @@ func (s *Store) blobLives(id backend.BlobID) bool {
 	return s.ledger.names(id) || s.blobs.held[id] != nil
 }
 
-// review queues a blob for deletion if it is dead. It needs mu.
+// review queues a snapshot for deletion if no reader, writer or durable state refers to it. It needs mu.
 func (s *Store) review(id backend.BlobID) {
 	if s.blobLives(id) {
 		return
@@ -72,7 +72,7 @@ func (s *Store) letGo(id backend.BlobID) {
 	}
 }
 
-// blobHandle is one hold on a blob.
+// blobHandle is one reference to a stored snapshot, which keeps that from being deleted.
 type blobHandle struct {
 	s        *Store
 	id       backend.BlobID
@@ -202,8 +202,8 @@ func (w *SnapshotWriter) Release() {
 	s.blobs.writers--
 }
 
-// SnapshotReader reads the bytes of a snapshot, which last until its Release
-// even if a newer one is taken or the store switches.
+// SnapshotReader reads the bytes of a snapshot. They stay readable until Release, even if a newer snapshot is taken or
+// the store switches backends.
 type SnapshotReader struct {
 	blobHandle
 	header backend.Snapshot

@@ -20,9 +20,9 @@ import (
 const (
 	// spaceInterval is how often a backend is asked for its size, and failed upkeep tried again.
 	spaceInterval = time.Second
-	// lasting is how long a shortage must last before the mirror backend is dropped, and how long there must be room
-	// before it is made again. The second time doubles with each repetition, up to an hour, in case the mirror itself
-	// caused the shortage.
+	// lasting is how long a shortage of disk space must last before the second backend is deleted, and how long there
+	// must be room before it is made again. The second time doubles with each repetition, up to an hour, in case that
+	// backend itself caused the shortage.
 	lasting = 20 * time.Second
 	// foresight sets when Space.Pressure begins to rise: this long before the log would fill the disk, at its present
 	// rate.
@@ -54,20 +54,21 @@ type space struct {
 	// final size.
 	unfinishedBytes, admittedBytes int64
 	judged                         bool // there has been a verdict since the start
-	// lasted is how long, as of judgedAt, the disk has been too full for the mirror backend, or has had room for a
-	// mirror that was dropped. returns counts how often a dropped mirror was made again.
+	// lasted is how long, as of judgedAt, the disk has been too full for the second backend, or has had room again
+	// after that was deleted. returns counts how often it was made again.
 	lasted, judgedAt time.Duration
 	returns          int
 	// shortBytes counts the bytes written since the disk last had room for the mirror backend.
 	shortBytes int64
-	// refusedUntil is a moment after a write to the mirror backend last found no space. Nothing else reveals a quota on
-	// the mirror's disk.
+	// refusedUntil is shortly after a write to the second backend last found no space. Until then space counts as
+	// short, since nothing else reveals a quota on that backend's disk.
 	refusedUntil time.Duration
 	// expected has the size of the largest snapshot that each caller of ExpectSnapshot may take.
 	expected map[any]int64
-	// next is the claim of the group with the oldest log, among those that were refused a snapshot.
+	// next reserves the next snapshot for the group with the oldest log, among those that were refused one for lack of
+	// space.
 	next claim
-	// undeletable has the former mirrors whose deletion has ever failed, and when each is tried again.
+	// undeletable has the abandoned backends whose deletion has ever failed, and when each is tried again.
 	undeletable map[record.Place]time.Duration
 }
 
@@ -89,8 +90,9 @@ func (s *space) largestSnapshot() (largest int64) {
 	return largest
 }
 
-// claim is a group's place at the head of the queue for a snapshot. It lapses unless the group asks again. It holds the
-// other groups back for no longer than foresight, since whatever it waits for may be stuck.
+// claim is a group's place at the head of the queue of those that wait for disk space to take a snapshot. It lapses
+// unless the group asks again. It holds the other groups back for a minute (foresight) at most, since whatever it waits
+// for may be stuck.
 type claim struct {
 	// blob is the number of the group's last snapshot. A lower number means an older log.
 	blob         uint64
@@ -134,8 +136,9 @@ func (s *Store) makingRoom() bool {
 	return s.blobs.writers > 0 && s.Space().Pressure > 0
 }
 
-// deadSnapshots counts the snapshots that are about to be deleted. A shared file is freed only with its last link, so
-// if an active mirror on the same disk has more dead snapshots, its count is used. It needs mu.
+// deadSnapshots counts the snapshots that are about to be deleted. A file that both backends share is freed only with
+// its last hard link, so if an active second backend on the same disk has more such snapshots, its count is used. It
+// needs mu.
 func (s *Store) deadSnapshots() int {
 	r, mirrored := s.current(), 0
 	if s.follower != nil && s.ledger.watched && r.Mirror.Exists() && !r.Paused && r.Mirror.Parent == r.Authority.Parent {
@@ -171,8 +174,8 @@ func (s *Store) noteLogged(bytes int) {
 	}
 }
 
-// watchSpace refills the reserve, and assesses the space that is left. It has a goroutine to itself, since any other
-// may be waiting for the I/O budget, or for space.
+// watchSpace refills the file that reserves disk space for emergencies, and assesses the space that is left. It has a
+// goroutine to itself, since any other may be waiting for the I/O budget, or for space.
 func (s *Store) watchSpace() {
 	s.mu.Lock()
 	var authority *instance
@@ -217,8 +220,8 @@ func (s *Store) watchSpace() {
 	}
 }
 
-// refill keeps a reserve at eight to sixteen times storedBytes, within its bounds, so that a small store reserves
-// little. It returns the free space that is left.
+// refill keeps the file of reserved disk space at eight to sixteen times storedBytes, within its bounds, so that a
+// small store reserves little. It returns the free space that is left.
 func (s *Store) refill(r *folder.Reserve, dir string, storedBytes int64) (freeBytes int64, err error) {
 	if freeBytes, err = s.fs.Free(dir); err != nil {
 		return 0, err
@@ -242,7 +245,8 @@ func (s *Store) refill(r *folder.Reserve, dir string, storedBytes int64) (freeBy
 func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func()) {
 	r, reserve, last, now := s.current(), authority.reserve, s.Space(), s.options.Now()
 	logRate := s.budget.LogRate()
-	// room is the free space that would be left if the reserve were full. It is negative once the reserve is in use.
+	// room is the free space that would be left if the file of reserved space had its full size. It is negative once
+	// that reserve is in use.
 	room := freeBytes + reserve.Left(folder.MirrorAllowance)
 	mirrorRoom, beside := room, r.Mirror.Parent == r.Authority.Parent
 	_, awaited := s.options.driver(r.Evicted)
@@ -285,7 +289,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	// The mirror backend may have the only intact copy of what the authoritative backend cannot read, so it is not
 	// dropped until that damage is repaired.
 	expendable := s.knownFault() == nil
-	// Writes are not newly refused while a dropped mirror or dead snapshots are still being deleted.
+	// Writes are not newly refused while an abandoned backend or obsolete snapshots are still being deleted, since that
+	// will free space.
 	relief := dropping || dead && room > 0 && !first
 	switch {
 	case beside && needsWayBack(r) && (s.blobs.writers > 0 || dead): // writes that outrun the snapshots are refused, so that the rollback mirror is not dropped
@@ -314,7 +319,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	if s.space.judgedAt = now; !short {
 		s.space.shortBytes = 0
 	}
-	// The mirror backend is dropped sooner if new entries are about to use up their share of the reserve.
+	// The second backend is deleted sooner if new entries are about to use up their share of the reserved disk space.
 	half := reserve.Pieces(folder.AppendAllowance / 2)
 	switch {
 	case short && expendable && (s.space.lasted >= lasting || beside && forEntries <= half && s.space.shortBytes >= half):
@@ -332,8 +337,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	return nil
 }
 
-// evictMirror deletes the store's second backend (the mirror) to free space, once the backend that serves has been
-// checked to hold all the data. It records the eviction in the file STORE.
+// evictMirror deletes the second backend to free space, once the primary has been checked to hold all the data. It
+// records the deletion in the STORE file.
 func (s *Store) evictMirror() {
 	doomed, err := s.current().Mirror, error(nil)
 	if doomed.Created {
@@ -353,8 +358,9 @@ func (s *Store) evictMirror() {
 		if r.Mirror.Instance != doomed.Instance || !doomed.Exists() {
 			return errUnchanged
 		}
-		// An evicted rollback mirror backend is normally made again by itself. STORE cannot remember its outside
-		// folder, a pause or a mismatch, so a mirror with any of those waits for the operator.
+		// A backend that was kept for a rollback, and is deleted for space, is normally made again automatically. The
+		// STORE file cannot remember that it lay in another folder, was paused or differed from the primary, so in
+		// those cases the operator must act.
 		pending, returns := r.Pending, r.WayBack && doomed.Parent == "" && !r.Paused && r.Mismatch == ""
 		r.DropMirror()
 		r.Evicted, r.Abandoned, r.WayBack = doomed.Backend, pending, returns
@@ -381,7 +387,8 @@ func (s *Store) evictIfShort() bool {
 	return open
 }
 
-// remakeMirror begins a new copy of the rollback mirror backend that evictMirror has dropped.
+// remakeMirror begins a new copy of the backend that was kept for a rollback, after evictMirror has deleted it to free
+// space.
 func (s *Store) remakeMirror() {
 	err := s.amend(func(r *record.Record) error {
 		if r.Evicted == "" || !r.WayBack {
@@ -400,8 +407,8 @@ func (s *Store) remakeMirror() {
 // mirrorLacksRoom reports whether a write to the mirror backend has just found no space. It needs mu.
 func (s *Store) mirrorLacksRoom() bool { return s.options.Now() < s.space.refusedUntil }
 
-// mirrorMayWait notes that a mirror backend's write has found no space, and reports whether that mirror is still
-// wanted. If so the write waits, and the writer detaches the mirror as it would any slow one.
+// mirrorMayWait notes that a write to the second backend has found no space, and reports whether that backend is still
+// wanted. If so the write waits, and the writer goes on without that backend, as it would if it were slow.
 func (s *Store) mirrorMayWait(i *instance) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

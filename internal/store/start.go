@@ -34,9 +34,9 @@ func (s *Store) start() error {
 	}
 	s.atStart = freshness.Judge(evidence)
 	verdict, found := s.atStart.Disk, evidence.Mark
-	// The mirror is attached before STORE gets a sync number that the mirror may lack. It is also attached before
-	// standings are lowered. Otherwise a crash could leave the authoritative backend two batches ahead, and after an
-	// offline rollback that backend would be mistaken for a newer disk.
+	// Writes to the second backend resume before the STORE file gets a batch number that this backend may lack, and
+	// before replicas are marked as possibly out of date. Otherwise a crash could leave the primary two batches ahead,
+	// and after an offline rollback it would be mistaken for a newer disk.
 	complete, mirroredUpTo := s.mirror.expected != nil, evidence.Sequence
 	if !complete && verdict == freshness.Current && found.Mirrored == s.current().Pair() {
 		complete, mirroredUpTo = true, found.Sequence
@@ -114,8 +114,8 @@ func (s *Store) gatherEvidence() (e freshness.Evidence, boot uint64, err error) 
 	return e, boot, nil
 }
 
-// beginBoot changes r so that it names this run. It also keeps enough of the previous run that the next start can still
-// judge the old watermark, if this start crashes before replacing it.
+// beginBoot puts boot, the random id of this start, into r. It also keeps enough of the previous start that the next
+// one can still judge the old watermark file, if this start crashes before replacing that.
 func (s *Store) beginBoot(r *record.Record, boot uint64, e freshness.Evidence) {
 	priorBoot := uint64(0)
 	switch s.atStart.Disk {
@@ -129,12 +129,13 @@ func (s *Store) beginBoot(r *record.Record, boot uint64, e freshness.Evidence) {
 	r.Boot, r.PriorBoot = boot, priorBoot
 }
 
-// markStart ends a start by writing its sync watermark. complete says that the mirror backend has every acknowledged
-// batch, and witnessInRecord that the flag InStep stays set as the mirror's witness.
+// markStart ends a start by writing the watermark file, which records how far the disk is synced. complete says that
+// the second backend has every acknowledged batch, and witnessInRecord that the flag InStep in the STORE file stays set
+// to say so.
 func (s *Store) markStart(complete, witnessInRecord, memoryRestored bool) error {
-	// Without a valid watermark, the transport's counters (tallies) may belong to another copy of the store that is
-	// running. They are not needed either, since at worst they would make the replicas unproven, which those are
-	// already.
+	// Without a valid watermark file, the transport's saved counters may belong to another copy of the store that is
+	// running. They are not needed either, since at worst they would show that the replicas may be out of date, and the
+	// replicas are already marked so.
 	if s.atStart.Disk == freshness.Unknown && !s.options.TrustDisk {
 		if err := s.mark.DropTallies(); err != nil {
 			return fmt.Errorf("%w; the runtime folder must be writable", err)
@@ -169,7 +170,8 @@ func (s *Store) markStart(complete, witnessInRecord, memoryRestored bool) error 
 	})
 }
 
-// lower durably brings every replica's standing down to what the evidence allows, in one batch.
+// lower durably marks the replicas as possibly or certainly out of date, as far as the evidence about the disk
+// requires, in one batch.
 func (s *Store) lower(e freshness.Evidence) error {
 	v := freshness.Judge(e)
 	err := s.amend(func(r *record.Record) error {
@@ -177,9 +179,9 @@ func (s *Store) lower(e freshness.Evidence) error {
 			return errUnchanged
 		}
 		if v.Disk == freshness.Behind {
-			// Lowering the standings takes a sync number, which could make the disk appear to have reached the sync
-			// watermark. So STORE must first stop naming the watermark's boot. The operator's acceptance stays with the
-			// newer disk, which may yet come back.
+			// Marking the replicas as out of date takes a batch number, which could make the disk appear to have caught
+			// up with the watermark file. So the STORE file must first stop naming the start that wrote that watermark.
+			// The operator's confirmation of the store stays with the newer disk, which may yet come back.
 			r.Boot, r.PriorBoot, r.LeftMarks, r.Accepted = 0, 0, nil, false
 		}
 		return nil
@@ -188,8 +190,8 @@ func (s *Store) lower(e freshness.Evidence) error {
 		return err
 	}
 	if e.TakenUpStale {
-		// The offline rollback's batch took no new sync number, and may have lowered the number by one. STORE and the
-		// sync watermark must move on to a number that the backend never had without that batch.
+		// The offline rollback's batch took no new batch number, and may have lowered the number by one. The STORE file
+		// and the watermark must move on to a number that the backend never had without that batch.
 		s.sequence += 2
 	}
 	var updates []backend.Update
@@ -200,7 +202,8 @@ func (s *Store) lower(e freshness.Evidence) error {
 			updates = append(updates, backend.Update{Group: state.Group, State: &state})
 		}
 	}
-	// Even if no replica is lowered, the authoritative backend's sync number must catch up with the one in STORE.
+	// Even if no replica needs to be marked, the primary backend's batch number must catch up with the one in the STORE
+	// file.
 	if len(updates) == 0 && s.authority.Sequence() == s.sequence {
 		return nil
 	}
@@ -210,8 +213,8 @@ func (s *Store) lower(e freshness.Evidence) error {
 	return s.commit(s.authority, updates)
 }
 
-// TakenOnTrust reports whether this start has found no sync watermark, and has kept replicas proven only because of
-// [Options.TrustDisk].
+// TakenOnTrust reports whether this start has found no record of how far the disk was synced, and has treated replicas
+// as up to date only because of [Options.TrustDisk].
 func (s *Store) TakenOnTrust() bool { return s.atStart.TakenOnTrust }
 
 // TrustsDisk returns [Options.TrustDisk].

@@ -15,7 +15,7 @@ type (
 	Stage  = status.Stage
 )
 
-// The stages.
+// These are the stages of a migration between backends, as package status documents them.
 const (
 	Idle      = status.StageIdle
 	Copying   = status.StageCopying
@@ -27,10 +27,11 @@ const (
 	Failed    = status.StageFailed
 )
 
-// bulkBytes is the mirror's backlog above which the host should give its leaderships away (see [Store.Copying]).
+// bulkBytes is how much must be left to copy and verify in a migration for the host to give its leaderships away (see
+// [Store.Copying]).
 const bulkBytes = 16 << 20
 
-// tally counts the mirror's work since the store was opened.
+// tally counts what has been copied to and verified in the second backend since the store was opened.
 type tally struct {
 	copiedBytes, verifiedBytes int64
 	linkedBytes                int64
@@ -38,10 +39,10 @@ type tally struct {
 	hold                       time.Duration
 }
 
-// progress is the mirror's report after each of its steps. It is under Store.mu.
+// progress is the state of the copy to the second backend, as published after each step of it. It is under Store.mu.
 type progress struct {
 	tally
-	// pair identifies the two instances that the report is about. A switch does not change it.
+	// pair identifies the two backends that the report is about. Swapping their roles does not change it.
 	pair        uint64
 	asked       requests
 	stage       Stage
@@ -71,7 +72,8 @@ func (m *mirror) report() {
 		case m.phase != copying:
 			p.stage = Verifying
 		}
-		// Once set, bulk stays set until the switch or the verification ends, so that leadership moves only once.
+		// Once set, bulk stays set until the switch of backends or the verification ends, so that leadership moves only
+		// once.
 		bulk = (r.Pending || m.requested) && !r.Paused && (s.copying.Load() || p.left.leftBytes > bulkBytes || m.approach.patience() > lastPatience)
 	}
 
@@ -95,27 +97,28 @@ func (m *mirror) report() {
 	s.progress = p
 }
 
-// lastSurvey caches the result of survey for estimate, with its time and the authoritative backend's sync number at
-// that time.
+// lastSurvey caches how much is left to copy and verify, with the time and the primary backend's batch number at which
+// that was computed.
 type lastSurvey struct {
 	left     backlog
 	at       time.Duration
 	sequence uint64
-	// resting means that no pass was under way then, and that none has begun since.
+	// resting means that no pass of copying or verifying was under way at the time at, and that none has begun since.
 	resting bool
 }
 
-// idleSurveyFactor is how many times longer a cached survey stays valid while nothing is written.
+// idleSurveyFactor is how many times longer the cached estimate of the remaining work stays valid while nothing is
+// written.
 const idleSurveyFactor = 30
 
-// surveyGap returns the least time between two surveys, which is about fifty times as long as one takes. It is 0 for up
-// to a thousand groups.
+// surveyGap returns the least time between two computations of the remaining work over all groups. It is about fifty
+// times as long as one takes, and 0 for up to a thousand groups.
 func (m *mirror) surveyGap() time.Duration {
 	return time.Duration(len(m.shadows)/1024) * 10 * time.Millisecond
 }
 
-// estimate returns a cached survey, for reports and for deciding whether to begin a pass. It may be out of date by a
-// surveyGap, so no decision about safety may rest on it.
+// estimate returns a cached figure of how much is left to copy and verify, for reports and for deciding whether to
+// begin a pass. It may be out of date, so no decision about safety may rest on it.
 func (m *mirror) estimate() backlog {
 	last, now, gap := &m.lastSurvey, m.s.options.Now(), m.surveyGap()
 	if last.resting && last.sequence == m.sequence && !m.approach.pending {
@@ -200,8 +203,8 @@ func (s *Store) heldUp() string {
 	return s.progress.heldUp
 }
 
-// stageOf returns the migration's stage. It looks at the record before the mirror's last report, so that a command's
-// effect shows as soon as the command has returned.
+// stageOf returns the migration's stage. It looks at the STORE record before the last progress report, so that a
+// command's effect shows as soon as the command has returned.
 func (s *Store) stageOf(r *record.Record) (Stage, error) {
 	p := &s.progress
 	_, linked := s.options.driver(r.Mirror.Backend)

@@ -9,22 +9,25 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A start that could not open its mirror must compare the two sync numbers (newer_mirror.go) later. The mirror's volume
-// may be mounted only after further starts, whose watermark shows the authority to be current, and by then the
-// authority may have passed the mirror's number. So the file UNSEEN carries the authority's original number from start
-// to start, until the mirror has been seen. The file is valid only for the generation of STORE that it was written for.
-// Anything that advances the mirror without knowing of the file, such as an earlier build or a stale rollback, first
-// writes STORE, and so invalidates it.
+// A start checks that the second backend is not ahead of the primary, which would show that the primary was restored
+// from a backup (newer_mirror.go). If it cannot open the second backend, it must compare their batch numbers later.
+// That backend's volume may be mounted only after further starts, and by then the primary may have passed its number.
+// So the file UNSEEN carries the primary's original number from start to start, until the second backend has been seen.
+//
+// The file is valid only for the generation of the STORE file that it was written for. Anything that advances the
+// second backend without knowing of the file, such as an earlier build or a forced rollback, first writes STORE, and so
+// invalidates it.
 
 const unseenName, unseenMagic = "UNSEEN", "AFLOATU2"
 
-// unseenMirror identifies a mirror backend whose sync number a start could not read, with the sync number that the
-// authoritative backend had then. After the start, changing it needs recordMu too.
+// unseenMirror identifies a second backend that a start could not open, with the primary's last batch number at that
+// start, so that the two can be compared later. After the start, changing it needs recordMu too.
 type unseenMirror struct{ instance, authority uint64 }
 
 func (s *Store) unseenPath() string { return filepath.Join(s.options.Dir, unseenName) }
 
-// recallUnseen reads UNSEEN. It must be called before STORE is changed.
+// recallUnseen reads the file UNSEEN, which names a second backend that an earlier start could not open. It must be
+// called before the STORE file is changed.
 func (s *Store) recallUnseen() {
 	r := s.current()
 	if len(r.MirrorsOutside()) == 0 {
@@ -48,8 +51,8 @@ func (s *Store) carryUnseen(next *record.Record) {
 	}
 }
 
-// forgetUnseen deletes UNSEEN once the mirror backend has been found to be no newer. It must come before the first
-// write to that mirror, which would make it look newer.
+// forgetUnseen deletes the file UNSEEN once the second backend has been opened and found to be no newer than the
+// primary. It must come before the first write to that backend, which would make it look newer.
 func (m *mirror) forgetUnseen() error {
 	s := m.s
 	if m.unseen.instance != m.place.Instance {

@@ -7,8 +7,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// upkeep does one step of freeing the authoritative backend's unused space. It has a goroutine to itself, so that a
-// mirror that hangs cannot make the disk fill.
+// upkeep does one step of freeing the primary backend's unused space. It has a goroutine to itself, so that a second
+// backend that hangs cannot make the disk fill.
 func (s *Store) upkeep() bool {
 	if err := s.checkFolder(); err != nil { // an idle store would not find out otherwise
 		_ = s.stop(err)
@@ -28,7 +28,8 @@ func (s *Store) upkeep() bool {
 	}
 	more, err := s.tidy(authority)
 	if err != nil {
-		// No acknowledged write depends on this. If the disk is gone, the writer will find out.
+		// No acknowledged write depends on freeing space, so a failure does not stop the store. If the disk is gone,
+		// the writer will find out.
 		s.log.Warn("could not give back disk space; will try again", "err", err)
 		s.mu.Lock()
 		s.space.tidyAt = now + spaceInterval
@@ -37,8 +38,8 @@ func (s *Store) upkeep() bool {
 	return more && err == nil
 }
 
-// tidy deletes one dead blob and takes one step of reclaiming. It reports
-// whether more may be left.
+// tidy deletes one obsolete snapshot, and does one step of reclaiming the backend's unused space. It reports whether
+// more may be left.
 func (s *Store) tidy(i *instance) (bool, error) {
 	if !i.tidying.TryLock() { // the instance has just changed roles
 		return false, nil

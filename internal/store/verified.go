@@ -15,12 +15,13 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// The file VERIFIED says what has been read back from the mirror and found equal to the authority. After a restart that
-// need not be compared again, and a release which cannot read the authority knows how much of the mirror to trust.
+// The file VERIFIED says what has been read back from the second backend and found equal to the primary. After a
+// restart that need not be compared again, and a release which cannot read the primary knows how much of the second
+// backend to trust.
 //
-// The file lists only what is synced, and may be missing. The mirror's log may have been cut since the file was
-// written, so a group's part counts only if the mirror still has the last entry that it names. Copying can bring that
-// very entry back, so after a cut the file is updated before anything is copied.
+// The file lists only what is synced, and may be missing. A log may have been truncated since the file was written, so
+// a group's part counts only if the second backend still has the last entry that it names. Copying can bring that very
+// entry back, so after a truncation the file is updated before anything is copied.
 
 const (
 	verifiedName  = "VERIFIED"
@@ -29,15 +30,16 @@ const (
 
 // verified is the content of VERIFIED. The zero value says that nothing is verified.
 type verified struct {
-	// mirror is the backend instance that was read.
+	// mirror is the id of the second backend, whose data was verified.
 	mirror uint64
-	// records is the checksum of the authoritative backend's records when its sync number was sequence.
+	// records is the checksum of the primary backend's group records as of the batch with the number sequence.
 	sequence uint64
 	records  string
 	groups   map[backend.GroupID]verifiedGroup
 }
 
-// verifiedGroup repeats a shadow's checked, checkedTerm and sums. blob is the number of a verified snapshot, or 0.
+// verifiedGroup says how much of one group is verified: the index and term of the last verified entry, and the
+// checksums of the entries. blob is the number of a verified snapshot, or 0.
 type verifiedGroup struct {
 	incarnation         backend.Incarnation
 	checked, term, blob uint64
@@ -84,7 +86,8 @@ func decodeVerified(b []byte) (v verified, ok bool) {
 
 func (s *Store) verifiedPath() string { return filepath.Join(s.options.Dir, verifiedName) }
 
-// readVerified returns the zero value for a file that is missing, unreadable or of another mirror backend.
+// readVerified reads the file VERIFIED. It returns the zero value if the file is missing, is unreadable, or describes
+// another backend than the present second one.
 func (s *Store) readVerified() verified {
 	b, _ := disk.ReadFile(s.fs, s.verifiedPath())
 	if v, ok := decodeVerified(b); ok && v.mirror == s.current().Mirror.Instance {
@@ -93,7 +96,7 @@ func (s *Store) readVerified() verified {
 	return verified{}
 }
 
-// forgetVerified durably removes the file, which takes no free space.
+// forgetVerified durably removes the file VERIFIED, which works even on a full disk.
 func (s *Store) forgetVerified() error {
 	err := s.fs.Remove(s.verifiedPath())
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
@@ -105,8 +108,8 @@ func (s *Store) forgetVerified() error {
 	return nil
 }
 
-// recall restores, in the shadow (what is known of one group in the mirror) of a newly opened mirror, what was verified
-// before. It checks only the last verified entry: by Log Matching, a log that has that entry has all the earlier ones.
+// recall restores into c what was verified of its group before the second backend was reopened. It checks only the last
+// verified entry: by Log Matching, a log that has that entry has all the earlier ones.
 func (v *verified) recall(c *shadow, mirror backend.Source) {
 	saved, state := v.groups[c.group], c.have.state
 	if state == nil || saved.incarnation != state.Incarnation {
@@ -123,8 +126,8 @@ func (v *verified) recall(c *shadow, mirror backend.Source) {
 	}
 }
 
-// saveVerified rewrites the file. If that fails it removes the file, so that it never lists entries that are no longer
-// verified.
+// saveVerified rewrites the file VERIFIED. If that fails it removes the file, so that it never lists entries that are
+// no longer verified.
 func (m *mirror) saveVerified() error {
 	v := verified{mirror: m.place.Instance, sequence: m.sequence, groups: map[backend.GroupID]verifiedGroup{}}
 	records := newChecksummer()

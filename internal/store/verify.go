@@ -15,11 +15,9 @@ import (
 // rangeEntries is the width of the aligned ranges that entries are compared in.
 const rangeEntries = 1024
 
-// verifySome reads a piece of goal back from both backends, and compares it. It takes only what the mirror has synced,
-// since only that has been evicted from the page cache.
-//
-// A store does not know what is committed. It verifies whatever is there, and mend forgets the result for entries that
-// are later replaced.
+// verifySome reads the next piece of a group, up to goal, back from both backends, and compares it. It takes only what
+// the second backend has synced, since only that has been evicted from the page cache. A store does not know what is
+// committed. It verifies whatever is there, and the result is forgotten for entries that are later replaced.
 func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 	if !c.current() {
 		return true, nil
@@ -90,10 +88,10 @@ func (c *shadow) matched(d digest) {
 
 func endOfRange(index uint64) uint64 { return index | (rangeEntries - 1) }
 
-// verifyChunk reads the next chunk of a snapshot back from the mirror, and after the last one checks the SHA-256 in the
-// authority's header. If the file is shared, or was just copied, a correct SHA-256 covers both backends, and the
-// authority is read again only to locate a fault. A shared file is read only for a switch, or for a verification that
-// the operator has requested.
+// verifyChunk reads the next chunk of a snapshot back from the second backend, and after the last one checks the
+// SHA-256 in the primary's header. If the two share the file by a hard link, or it was just copied, a correct SHA-256
+// covers both, and the primary is read again only to locate a fault. A shared file is read only for a switch of
+// backends, or for a verification that the operator has requested.
 func (m *mirror) verifyChunk(c *shadow) error {
 	b := &c.blob
 	if m.wasRestored(b) {
@@ -103,8 +101,8 @@ func (m *mirror) verifyChunk(c *shadow) error {
 	readBoth := b.copied < c.wantChunks() && !b.linked
 	chunk, err := readMirrorChunk(m, b.id, b.checked)
 	if err != nil {
-		// Damage to a shared file counts as the authoritative backend's, and the replica's repair replaces it in both
-		// backends.
+		// Damage to a file that both backends share counts as the primary's, and the replica's repair replaces it in
+		// both.
 		_, damage := m.readAuthorityChunk(b.id, b.checked)
 		if b.linked && m.passesOver(damage) {
 			b.checked = b.chunks
@@ -156,7 +154,7 @@ func (m *mirror) verifyRecords() error {
 	return compareRecords(given, stored)
 }
 
-// verifyBlobs checks that a reopened mirror has found all the snapshots that it was given.
+// verifyBlobs checks that the second backend, after being reopened, has found all the snapshots that it was given.
 func (m *mirror) verifyBlobs(found []backend.Blob) error {
 	chunks := map[backend.BlobID]int{}
 	for _, b := range found {
@@ -187,8 +185,8 @@ func unlessPassing(err, verdict error) error {
 	return verdict
 }
 
-// rereadForSwitch does one step of verifying the files that the mirror's next Open would need, such as those with the
-// votes. It does nothing unless a switch is pending.
+// rereadForSwitch does one step of verifying the files that the second backend's next Open would need, such as those
+// with the votes. It does nothing unless a switch to that backend is pending.
 func (m *mirror) rereadForSwitch() (done bool, err error) {
 	if !m.approach.pending {
 		return true, nil
@@ -201,9 +199,9 @@ func (m *mirror) rereadForSwitch() (done bool, err error) {
 	return done, unopenable(err)
 }
 
-// rereadIfDue does a step of the same verification as rereadForSwitch, after a switch and in each pass of the scrub,
-// both of which read the entries separately. A step reads more than was written since the last one, so that it ends
-// under any load. It reports whether it did anything.
+// rereadIfDue does one step of verifying the files that the second backend's next Open would need. That is due after a
+// switch of backends and in each periodic scan for damage, both of which read the entries separately. A step reads more
+// than was written since the last one, so that it ends under any load. It reports whether it did anything.
 func (m *mirror) rereadIfDue(written int) (bool, error) {
 	switch {
 	case m.full || m.approach.pending, !m.rereadDue && !m.rereadBegun:

@@ -16,46 +16,48 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A power loss destroys the watermark, and whatever the mirror had not synced. So an attached rollback mirror is synced
-// for each batch, and a durable record, the witness, says so. The witness is durably removed before any batch is
-// acknowledged that the mirror has not synced. Where possible it is a flag in STORE (in_step.go). Otherwise it is the
-// file WITNESS.
+// After a switch of backends, the old backend is kept as a mirror of the new one, for a rollback. A power loss destroys
+// the watermark file in memory, and whatever the mirror had not synced. So the mirror is synced for each batch, and a
+// durable record, the witness, says so. The witness is durably removed before any batch is acknowledged that the mirror
+// has not synced. Where possible it is a flag in the STORE file (in_step.go). Otherwise it is the file WITNESS.
 //
 // The file comes with notes, because the mirror's last batch may reach the device before it has been read back. A note
-// describes what a batch should leave in the mirror (readback.go), and is synced before the mirror is given that batch.
+// is a checksum of what a batch should leave in the mirror (readback.go), and is synced before the mirror is given that
+// batch.
 //
-// The writer must be able to remove WITNESS however the mirror fails, so the file lies beside the authority. So do the
-// notes of the last two batches. A mirror whose volume has been restored to more than one batch earlier therefore
-// matches neither note, unless the roles have changed since. What the notes cannot show, the file REACHED beside the
-// authority shows within a second (reached.go).
+// The writer must be able to remove WITNESS however the mirror fails, so the file lies beside the primary backend. So
+// do the notes of the last two batches. A mirror whose volume has been restored to more than one batch earlier
+// therefore matches neither note, unless the roles have changed since. What the notes cannot show, the file REACHED
+// beside the primary shows within a second (reached.go).
 
 const (
 	witnessMagic = "AFLOATW1"
-	// witnessRetry is how long a mirror backend goes without a witness (the durable record that the mirror has every
-	// acknowledged write) after one could not be written.
+	// witnessRetry is the wait before another try, after the store has failed to record durably that the second backend
+	// has every acknowledged write.
 	witnessRetry = 5 * time.Second
-	// witnessed is passed in place of the sync watermark's sync number when it is the witness that shows the mirror
-	// backend to be complete.
+	// witnessed is a special batch number. Where a caller would pass the number up to which the second backend must be
+	// complete, it says that a durable record already shows that backend to be complete.
 	witnessed = everything - 1
 )
 
 type witness struct {
 	// syncing is the mirror backend that is synced for each batch, or nil. It is set under that mirror's writing lock.
 	syncing atomic.Pointer[instance]
-	// notes has the open note files, by path. It is under the same lock.
+	// notes has the open files that hold the checksums of the last two batches, by path. It is under the second
+	// backend's writing lock.
 	notes map[string]disk.File
-	// written says that the witness (the durable record that the mirror has every acknowledged write) is durable. It is
-	// valid only while syncing is unchanged.
+	// written says that the record that the second backend has every acknowledged write is durable. It is valid only
+	// while syncing is unchanged.
 	written atomic.Bool
-	// stood says that this start found a valid WITNESS from the last run. It is remembered because some mirrors are
-	// opened only after the file has come to name another boot.
+	// stood says that this start found a valid WITNESS file from before the restart. It is remembered because the
+	// second backend is sometimes opened only after the file has been rewritten for this start.
 	stood bool
 
 	mu sync.Mutex
-	// stands has the paths at which a WITNESS that names this boot may exist. One beside a former authority becomes
-	// valid again after a switch back to that backend.
+	// stands has the paths at which a WITNESS file written since this start may exist. One beside a former primary
+	// backend becomes valid again after a switch back to that backend.
 	stands map[string]bool
-	// lapsed is the last attachment whose mirror backend has missed a batch.
+	// lapsed is the last period of writing to both backends in which the second one missed a batch.
 	lapsed *attachment
 }
 
@@ -67,14 +69,14 @@ func noteBeside(witnessPath string, sequence uint64) string {
 	return fmt.Sprintf("%s.%d", witnessPath, sequence%2)
 }
 
-// mayHaveWitness reports whether the open mirror has been the authority. The store cannot know which backends an
-// earlier release has, so any such mirror may be needed for a rollback.
+// mayHaveWitness reports whether the open second backend was once the primary. The store cannot know which backends an
+// earlier release has, so any former primary may be needed for a rollback.
 func (m *mirror) mayHaveWitness() bool {
 	r := m.s.current()
 	return r.WayBack && r.Mirror == m.place
 }
 
-// isOlder reports whether the release lists a mirror's backend first, or before the authority's.
+// isOlder reports whether the release's list of backend drivers has mirror's driver first, or before authority's.
 func (s *Store) isOlder(mirror, authority record.Place) bool {
 	rank := func(p record.Place) int {
 		return slices.IndexFunc(s.options.Drivers, func(d backend.Driver) bool { return d.Name == p.Backend })
@@ -82,24 +84,25 @@ func (s *Store) isOlder(mirror, authority record.Place) bool {
 	return rank(mirror) >= 0 && rank(mirror) < max(rank(authority), 1)
 }
 
-// needsWitness reports whether bearWitness is due: a rollback mirror backend is attached, and either is not yet synced
-// for each batch, or still uses notes although the flag in STORE would now do.
+// needsWitness reports whether the store should now record durably that the backend kept for a rollback has every
+// acknowledged write. That is due if the backend gets every batch, and either is not yet synced for each, or the record
+// is still a separate file although a flag in the STORE file would now do.
 func (m *mirror) needsWitness() bool {
 	s, r := m.s, m.s.current()
 	lacks := s.witness.syncing.Load() != m.instance || !r.InStep && s.witnessFitsRecord(r)
 	return m.attachment != nil && m.mayHaveWitness() && lacks && s.options.Now() >= m.witnessAt
 }
 
-// lacksWitness reports whether a rollback mirror backend is attached without a durable witness, so that the old release
-// could not roll back to it after a power loss. It needs mu.
+// lacksWitness reports whether the backend kept for a rollback gets every batch, but no durable record says so. The old
+// release could then not roll back to it after a power loss. It needs mu.
 func (s *Store) lacksWitness() bool {
 	a := s.attached
 	return a != nil && a.mayHaveWitness && (s.witness.syncing.Load() != a.mirror || !s.witness.written.Load())
 }
 
-// witnessSyncs is how much extra time the writer allows the mirror backend for the witness's syncs on the same disk, as
-// a multiple of the authoritative backend's sync time: two for a batch, three more while bearWitness runs, and one to
-// spare.
+// witnessSyncs is how much extra time the writer allows the second backend when that must also be synced for each
+// batch. It is a multiple of the primary's sync time, since the syncs share a disk: two for a batch, three more while
+// bearWitness runs, and one to spare.
 func (a *attachment) witnessSyncs() time.Duration {
 	switch {
 	case a.mirror.store.witness.syncing.Load() == a.mirror:
@@ -110,10 +113,10 @@ func (a *attachment) witnessSyncs() time.Duration {
 	return 0
 }
 
-// bearWitness syncs the mirror backend, has it synced for each batch from now on, and then writes the witness (the
-// durable record that the mirror has every acknowledged write). The file names the current boot, so that it lapses at
-// the next start of any build. A start that renews the file passes its own boot as nextBoot, so that the file names it
-// before STORE does.
+// bearWitness syncs the second backend, has it synced for each batch from now on, and then records durably that it has
+// every acknowledged write. The file WITNESS holds the random id of the store's current start, so that it lapses at the
+// next start of any build. A start that renews the file passes its own id as nextBoot, so that the file names it before
+// the STORE file does.
 func (m *mirror) bearWitness(nextBoot uint64) error {
 	s, w, r := m.s, &m.s.witness, m.s.current()
 	w.written.Store(false)
@@ -174,16 +177,17 @@ func (s *Store) writeWitness(r *record.Record, mirror record.Place, nextBoot uin
 	return disk.ReplaceFile(s.options.FS, s.witnessPath(), record.AppendNumbers(nil, witnessMagic, r.Authority.Instance, mirror.Instance, r.Boot, cmp.Or(nextBoot, r.Boot)))
 }
 
-// carryWitness keeps the last run's witness valid through a start that does not open the mirror backend. That start
-// must know that the mirror has the authoritative backend's very last batch, since a serving host can acknowledge the
-// entries that it has found without another write.
+// carryWitness keeps the record that the second backend has every acknowledged write valid through a start that does
+// not open that backend. The start must know that it has the primary's very last batch, since a serving host can
+// acknowledge the entries that it has found without another write.
 func (s *Store) carryWitness(nextBoot uint64) {
 	if s.witnessStands() {
 		_ = s.writeWitness(s.current(), s.current().Mirror, nextBoot) // bearWitness tries again once the mirror is attached, and warns
 	}
 }
 
-// syncNote writes and syncs a batch's note, in place. It needs the mirror backend's writing lock.
+// syncNote writes and syncs, in place, the checksum file against which a batch in the second backend can be checked
+// after a crash. It needs that backend's writing lock.
 func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
 	path := s.notePathOf(sequence)
 	f := s.witness.notes[path]
@@ -199,9 +203,9 @@ func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
 	return disk.Write{File: f, Bytes: note}.Save()
 }
 
-// keepWitnessTrue durably removes the witness (the durable record that the mirror has every acknowledged write) unless
-// the mirror backend has synced the batch. It is called before each batch is acknowledged. d is the batch's delivery,
-// or nil, and taken says whether the mirror has stored the batch.
+// keepWitnessTrue is called before each batch is acknowledged. Unless the second backend has synced the batch, it
+// durably removes the record which says that this backend has every acknowledged write. d is the batch's write to that
+// backend, or nil, and taken says whether the write succeeded.
 func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 	w := &s.witness
 	if taken && w.syncing.Load() == d.to.mirror {
@@ -232,14 +236,14 @@ func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 	return nil
 }
 
-// witnessStands reports whether the last run has left a witness (the durable record that the mirror has every
-// acknowledged write) for the present mirror backend.
+// witnessStands reports whether a durable record from before this start says that the present second backend has every
+// acknowledged write.
 func (s *Store) witnessStands() bool {
 	return s.witnessNames(s.current().Authority, s.current().Mirror)
 }
 
-// takenUpOnAWitness reports whether the last run's witness is for the backend that is now the authority. That means
-// that an offline rollback has switched to it, and that the host has not started since.
+// takenUpOnAWitness reports whether the durable record that the second backend is complete names the backend that is
+// now the primary. That means that an offline rollback has switched to it, and that the host has not started since.
 func (s *Store) takenUpOnAWitness() bool {
 	r := s.current()
 	if before := (record.Record{Authority: r.Mirror, Mirror: r.Authority, WayBack: r.WayBack, Extensions: r.Extensions}); s.witnessFitsRecord(&before) {
@@ -256,8 +260,8 @@ func (s *Store) witnessNames(authority, mirror record.Place) bool {
 	return ok && n[0] == authority.Instance && n[1] == mirror.Instance && boot != 0 && slices.Contains(n[2:], boot)
 }
 
-// matchesSyncedNote reports whether a mirror backend's last batch is one of the two that have a synced note, and was
-// stored correctly.
+// matchesSyncedNote reports whether the second backend's last batch is one of the two whose checksum was synced to a
+// file, and matches that checksum.
 func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
 	_, same := s.compareWithNoteBeside(s.current().Authority, mirror)
 	return same
@@ -274,8 +278,8 @@ func (s *Store) compareWithNoteBeside(authority record.Place, mirror backend.Bac
 	return matchesNote(mirror, b)
 }
 
-// removeWitnessOf deletes the witness (the durable record that the mirror has every acknowledged write) and the notes
-// beside a dropped backend in another folder. Those in the store's own folder stay, since they are reused.
+// removeWitnessOf deletes the file WITNESS and the batch checksum files that lie beside an abandoned backend in another
+// folder. Those in the store's own folder stay, since they are reused.
 func (s *Store) removeWitnessOf(dropped record.Place) error {
 	if dropped.Parent == "" {
 		return nil
@@ -288,7 +292,8 @@ func (s *Store) removeWitnessOf(dropped record.Place) error {
 	return nil
 }
 
-// closeNotes closes the note files. It is called as the mirror backend is closed, when no batch is on its way to it.
+// closeNotes closes the batch checksum files. It is called as the second backend is closed, when no batch is on its way
+// to it.
 func (w *witness) closeNotes() {
 	for _, f := range w.notes {
 		_ = f.Close() // each write was synced

@@ -16,8 +16,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// NamesInterval is the least time between two looks at the disk. It grows by as much again for every
-// namesPerInterval names, which bounds the cost of looking.
+// NamesInterval is the least time between two checks that a backend's files still exist. It grows by as much again for
+// every namesPerInterval files, which bounds the cost of checking.
 const NamesInterval, namesPerInterval = 200 * time.Millisecond, 256
 
 // Names is a view of the disk that knows which files a backend has, and can look whether they are still there.
@@ -38,7 +38,7 @@ type Names struct {
 	departures uint64
 	// learning is set while the backend opens. The files that it lists or reads then are those that a start needs.
 	learning bool
-	// puttingBack is set by PutBackOnClose.
+	// puttingBack makes Close save a copy of each open file that was deleted or moved. PutBackOnClose sets it.
 	puttingBack bool
 	// openAt and closedAt are the times at which Look next checks the open files and the others.
 	openAt, closedAt time.Duration
@@ -47,7 +47,7 @@ type Names struct {
 // StopLearning is called once the backend has opened. From then on, to list or read a file does not make its name known.
 func (n *Names) StopLearning() { n.locked(func() { n.learning = false }) }
 
-// PutBackOnClose makes Close save a copy of each open file that has lost its name, under that name.
+// PutBackOnClose makes Close save a copy of each open file that was deleted or moved, under its original name.
 func (n *Names) PutBackOnClose() { n.locked(func() { n.puttingBack = true }) }
 
 func (n *Names) locked(do func()) {

@@ -11,15 +11,17 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// ReservePieces is how many equal pieces a reserve is counted in. Only a small part of a piece, a crumb, is freed
-// at a time, because the program that filled the disk may take whatever the store does not use at once.
+// The disk space that is reserved for a full disk is counted in ReservePieces equal pieces. Only a small part of a
+// piece, a crumb, is freed at a time, because the program that filled the disk may take whatever the store does not use
+// at once.
 const ReservePieces, crumbsPerPiece = 64, 32
 
-// Allowance is how many pieces of the reserve may be used up before one kind of write is refused more.
+// Allowance is how many pieces of the reserved disk space may be used up before one kind of write is refused more.
 type Allowance int64
 
 const (
-	// MirrorAllowance is nothing, since a mirror backend can wait for room and catch up afterwards.
+	// MirrorAllowance gives the second backend of a migration none of the reserved space, since it can wait for room
+	// and catch up afterwards.
 	MirrorAllowance Allowance = 0
 	// AppendAllowance is for new log entries. The replicas stop appending once it is used up.
 	AppendAllowance Allowance = 12
@@ -29,12 +31,12 @@ const (
 	// stopped. A start flushes Pebble's log into tables. So the rest of the reserve must hold a second copy of what
 	// this allowance let through, and of what the log held before, which is an eighth of the reserve at most.
 	LogAllowance Allowance = 26
-	// EvictionAllowance lets the batch in flight finish when the mirror is to be deleted for room. The deletion waits
-	// for a check of the authoritative backend, and that check could wait for locks which the backend holds during the
-	// batch.
+	// EvictionAllowance lets the batch in flight finish when the second backend is to be deleted to free space. The
+	// deletion waits for a check of the primary backend, and that check could wait for locks which the primary holds
+	// during the batch.
 	EvictionAllowance Allowance = 48
-	// StartAllowance is for STORE, a start and the offline tools. Unless a mirror backend was evicted, they find over
-	// half of the reserve.
+	// StartAllowance lets writes of the STORE file, a start and the offline tools use all of the reserved space. Unless
+	// a second backend was deleted to free space, over half of it is left for them.
 	StartAllowance Allowance = ReservePieces
 )
 

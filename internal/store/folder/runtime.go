@@ -21,7 +21,7 @@ type Runtime interface {
 	Open(name string, create bool) (disk.File, error)
 	// Remove deletes a file.
 	Remove(name string) error
-	// Lost reports whether a mark that was opened here has since been deleted or moved.
+	// Lost reports whether a watermark file that was opened here has since been deleted or moved.
 	Lost(mark string) bool
 	io.Closer
 }

@@ -9,17 +9,18 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A replica that is refilled on a new disk learns from its group that another store of its host, its predecessor, was
-// accepted. It cannot tell which of the two the operator accepted last. So each acceptance leaves a note in the runtime
-// folder, which names the store. The note survives a restart, but neither a reboot nor a start of the host on another
-// store.
+// An operator accepts a store by confirming that it is on the host's real volume. A replica that catches up on a new
+// disk learns from its group that another store of its host was accepted, but cannot tell which of the two was accepted
+// last. So each acceptance leaves a file in the runtime folder, which names the store. The file survives a restart, but
+// neither a reboot nor a start of the host on another store.
 const acceptedMagic = "AFLOATY1"
 
 func (f *MarkFile) acceptedName() string {
 	return fmt.Sprintf("host-%d.accepted", f.owner.Record().Host)
 }
 
-// RememberAcceptance notes that an operator has just accepted the store with this id. A failure is only logged.
+// RememberAcceptance notes that an operator has just confirmed the store with this id as the host's real one. A failure
+// is only logged.
 func (f *MarkFile) RememberAcceptance(id uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -27,7 +28,8 @@ func (f *MarkFile) RememberAcceptance(id uint64) {
 	f.writeAcceptance()
 }
 
-// writeAcceptance writes the note, if there should be one. The caller holds mu.
+// writeAcceptance writes the file that names the store which an operator has confirmed last, if there should be one.
+// The caller holds mu.
 func (f *MarkFile) writeAcceptance() {
 	if f.acceptedID == 0 || f.file == nil || f.closed {
 		return
@@ -42,8 +44,8 @@ func (f *MarkFile) writeAcceptance() {
 	}
 }
 
-// RecallAcceptance reads the note at a start. The note counts only if the disk is current, and it names this store in this very folder.
-// Any other note is deleted.
+// RecallAcceptance reads, at a start, the file that names the store which an operator has confirmed last. The file
+// counts only if the disk is current, and it names this store in this very folder. Otherwise it is deleted.
 func (f *MarkFile) RecallAcceptance(disk State) error {
 	id := f.owner.Record().ID
 	note, err := folder.ReadFile(f.Folder, f.acceptedName())
@@ -56,5 +58,6 @@ func (f *MarkFile) RecallAcceptance(disk State) error {
 	return err
 }
 
-// AcceptedLast reports whether this start has found that, of all the host's stores, an operator has accepted this one last.
+// AcceptedLast reports whether this start has found that, of all the host's stores, this is the one that an operator
+// has last confirmed as the real one.
 func (f *MarkFile) AcceptedLast() bool { return f.acceptedLast }

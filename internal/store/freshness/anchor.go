@@ -20,10 +20,12 @@ import (
 
 const anchorMagic = "AFLOATA1"
 
-// ErrNoAnchor refuses a store whose anchor is not where the store last kept it.
+// ErrNoAnchor refuses a store whose anchor, the durable record of how far its disk was synced, is not where the store
+// last kept it.
 var ErrNoAnchor = errors.New("the store's anchor is missing")
 
-// ErrAnchorMoved stops a store that finds that another process has written its anchor.
+// ErrAnchorMoved stops a store that finds that another process has written its anchor, the durable record of how far
+// its disk was synced.
 var ErrAnchorMoved = errors.New("the anchor is not as this process left it, so this machine was put back together with its memory, " +
 	"or a copy of its store has run")
 
@@ -58,7 +60,7 @@ type Anchor struct {
 	seen map[string][]byte
 }
 
-// NewAnchor returns an Anchor that has not been read yet.
+// NewAnchor returns an Anchor whose files have not been read yet.
 func NewAnchor(owner *Owner, fsys disk.FS) *Anchor { return &Anchor{FS: fsys, owner: owner} }
 
 // AnchorPaths returns the two files of a store's anchor in dir, or nil if dir is "".
@@ -69,8 +71,8 @@ func AnchorPaths(dir string, r *record.Record) []string {
 	return []string{filepath.Join(dir, fileName(r.Host, r.ID, ".0.anchor")), filepath.Join(dir, fileName(r.Host, r.ID, ".1.anchor"))}
 }
 
-// encodeAnchor leaves out m.Mirrored. The anchor outlasts a power loss, after which the mirror backend may lack batches
-// that it was given.
+// encodeAnchor encodes m for an anchor file, without m.Mirrored. The file outlasts a power loss, after which the second
+// backend may lack batches that it was given.
 func encodeAnchor(m record.Mark) []byte {
 	return record.AppendNumbers(nil, anchorMagic, m.Boot, m.Sequence, m.Generation)
 }
@@ -83,8 +85,9 @@ func decodeAnchor(b []byte) record.Mark {
 	return record.Mark{}
 }
 
-// Read returns the value of each anchor file that is whole. It reads the folder that STORE names, whose files must exist,
-// and also dir, the folder that the host was started with, since an old disk may date from before the host had that.
+// Read returns how far the disk had been synced, according to each intact anchor file. It reads the folder that the
+// STORE file names, whose files must exist. It also reads dir, the folder that the host was started with, since an old
+// disk may date from before the host had that.
 func (a *Anchor) Read(dir string) (marks []record.Mark, _ error) {
 	r := a.owner.Record()
 	named := AnchorPaths(r.AnchorDir, r)
@@ -109,8 +112,8 @@ func (a *Anchor) Read(dir string) (marks []record.Mark, _ error) {
 }
 
 // readSynced syncs a file before it reads it. A killed process may have left a value unsynced. If a start relied on
-// that value, and a power cut then undid it, the anchor would name a boot that the disk no longer does, and the disk
-// would look old.
+// that value, and a power cut then undid it, the file would name an earlier start than the store's disk does, and the
+// disk would look old.
 func readSynced(fsys disk.FS, path string) ([]byte, error) {
 	file, err := fsys.Edit(path)
 	if err != nil {
@@ -122,9 +125,9 @@ func readSynced(fsys disk.FS, path string) ([]byte, error) {
 	return disk.ReadFile(fsys, path)
 }
 
-// Place sets dir as the anchor's folder in next, the record that a start is about to write, and creates the files
-// there. It empties an anchor (the durable copy of the sync watermark) in any other folder. That destroys evidence, so
-// the standings must already have been lowered durably.
+// Place sets dir as the anchor's folder in next, the STORE record that a start is about to write, and creates the
+// anchor files there. It empties the anchor files in any other folder. That destroys the evidence against an old disk,
+// so any replicas that may be out of date must already be durably marked as such.
 func (a *Anchor) Place(next *record.Record, dir string) error {
 	present := a.owner.Record()
 	if next.AnchorDir != "" && next.AnchorDir != dir && next.ID == present.ID { // An old copy has taken a new id, and leaves the anchor to the newer disk.
@@ -144,8 +147,8 @@ func (a *Anchor) Place(next *record.Record, dir string) error {
 		}
 	}
 	err := a.NameLastStore(next)
-	// An earlier build may have anchored the store without the file that NameLastStore writes, and a full disk must not
-	// prevent the upgrade.
+	// An earlier build may have used this anchor folder without writing the file of NameLastStore, and a full disk must
+	// not prevent the upgrade.
 	if disk.OutOfSpace(err) && present.AnchorDir == dir {
 		a.owner.Log.Warn("the anchor will not tell this store from an earlier one of the host, until a start finds room in its folder", "err", err)
 		return nil
@@ -182,8 +185,8 @@ func (a *Anchor) Rename() error {
 	return nil
 }
 
-// Keep opens the anchor (the durable copy of the sync watermark) that STORE names, if it names one, and advances it to
-// m.
+// Keep opens the anchor files in the folder that the STORE file names, if it names one, and records in them that the
+// disk is synced up to m.
 func (a *Anchor) Keep(m record.Mark) error {
 	r := a.owner.Record()
 	for _, path := range AnchorPaths(r.AnchorDir, r) {
@@ -196,8 +199,8 @@ func (a *Anchor) Keep(m record.Mark) error {
 	return a.Advance(m)
 }
 
-// Advance checks the anchor (the durable copy of the sync watermark), and then durably raises its counters to those of
-// to, in the older of the two files.
+// Advance checks that no other process has written the anchor files. It then durably records, in the older of the two,
+// that the disk is synced up to the given point.
 func (a *Anchor) Advance(to record.Mark) error {
 	if a.files == nil {
 		return nil
@@ -231,8 +234,9 @@ func (a *Anchor) Advance(to record.Mark) error {
 	return nil
 }
 
-// Check stops the store unless the anchor (the durable copy of the sync watermark) is as this process left it. It opens
-// the files anew, since only then does a network file system promise to show what other machines have written.
+// Check stops the store unless the anchor files, which record how far the disk is synced, are as this process left
+// them. It opens the files anew, since only then does a network file system promise to show what other machines have
+// written.
 func (a *Anchor) Check() error {
 	if a.files == nil {
 		return nil

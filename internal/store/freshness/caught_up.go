@@ -8,15 +8,16 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// catchUps has the last run in which each local replica has caught up with a leader.
-//
-// The news that a store is an old copy may come late, from a host that has been away. A replica that has caught up since the disk
-// was restored need not become stale then. If this record lags or is lost, the only cost is that more replicas do.
+// catchUps records, for each local replica, the last run (the time from one start of the store to the next) in which it
+// has caught up with a leader. The news that a store is an old copy may come late, from a host that has been away. A
+// replica that has caught up since the disk was restored need not be marked as out of date then. If this record lags or
+// is lost, the only cost is that more replicas are.
 type catchUps struct {
-	// runs has 0 for a replica that is not known to have caught up.
+	// runs has, by group, the id of the store's start after which the replica last caught up, or 0 if it is not known
+	// to have.
 	runs map[backend.GroupID]uint64
-	// otherwise is the run for each group that is not in runs. Such a group's replica has caught up in that run, or was
-	// created in or after it. After begin, it is the present run.
+	// otherwise is the default for each group that is not in runs. Such a group's replica has caught up after the
+	// store's start with that id, or was created after it. After begin, it is the present start's id.
 	otherwise uint64
 	// encoded caches the result of encode, and is nil after a change.
 	encoded []byte
@@ -29,7 +30,8 @@ func (c *catchUps) runOf(group backend.GroupID) uint64 {
 	return c.otherwise
 }
 
-// begin returns the record for a new run, in which none of the replicas has caught up yet.
+// begin returns the record for a new start of the store, with the id run, since which none of the replicas has caught
+// up yet.
 func (c *catchUps) begin(run uint64, replicas []backend.Replica) catchUps {
 	next := catchUps{runs: map[backend.GroupID]uint64{}, otherwise: run}
 	for i := range replicas {
@@ -40,7 +42,7 @@ func (c *catchUps) begin(run uint64, replicas []backend.Replica) catchUps {
 	return next
 }
 
-// encode writes the commonest run once, and lists only the replicas that have another.
+// encode writes the commonest value in c.runs once, and lists only the replicas that have another.
 func (c *catchUps) encode() []byte {
 	if c.encoded != nil {
 		return c.encoded

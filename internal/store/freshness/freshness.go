@@ -28,15 +28,16 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// Owner is the store whose evidence is kept, as far as this package needs to know it.
+// Owner is what this package needs of the store whose disk it judges to be current or old.
 type Owner struct {
-	// Record returns what STORE holds now. The store's id in it, which names the mark and the anchor (the durable copy
-	// of the sync watermark), changes if the disk is found old.
+	// Record returns what the STORE file holds now. The store's id in it is part of the names of the watermark and
+	// anchor files, and changes if the disk is found to be an old copy.
 	Record func() *record.Record
 	// Dir is the store's folder. FolderID returns an identity of that folder which no copy of its files shares, or 0.
 	Dir      string
 	FolderID func() uint64
-	// FS reaches Dir, and may use up the reserve if the disk is full. PlainFS never does. RetryingFS repeats reads that fail.
+	// FS reaches Dir, and may use the reserved disk space if the disk is full. PlainFS never does. RetryingFS repeats
+	// reads that fail.
 	FS, PlainFS, RetryingFS disk.FS
 	Log                     *slog.Logger
 

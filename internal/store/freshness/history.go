@@ -13,13 +13,14 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// RunsName is the file of the [History], in the store's folder.
+// RunsName is the file, in the store's folder, that lists the store's starts: see [History].
 const RunsName, runsMagic = "RUNS", "AFLOATH1"
 
-// Past is the content of RUNS. One that has been saved is never changed.
+// Past is the content of the file RUNS, which lists the store's starts. A value that has been saved is never changed.
 type Past struct {
 	runs.History
-	// OldID, unless 0, is the id that the store had when a peer showed it to be old. An operator's acceptance clears it.
+	// OldID, unless 0, is the id that the store had when a peer showed it to be an old copy. It is cleared when an
+	// operator confirms the store.
 	OldID uint64
 }
 
@@ -28,7 +29,8 @@ type Past struct {
 type History struct {
 	owner *Owner
 	past  atomic.Pointer[Past]
-	// hasCounted means that this run has had a proven replica, which may have voted or counted towards a quorum.
+	// hasCounted means that since this start, the store has had a replica that is known to be up to date, and so may
+	// have voted or counted towards a quorum.
 	hasCounted atomic.Bool
 }
 
@@ -50,8 +52,8 @@ func (h *History) Read() (past Past, err error) {
 	return past, err
 }
 
-// Recover is like Read, for a start. If the file is damaged, it returns a history that lists no runs, and covers every
-// point up to now, the disk's present point.
+// Recover is like Read, for a start. If the file is damaged, it returns a history that lists no starts, and counts as
+// having passed every position up to now, the disk's present one.
 func (h *History) Recover(now runs.Point) Past {
 	past, err := h.Read()
 	if err != nil {
@@ -85,22 +87,24 @@ func (h *History) SetOldID(id uint64) error {
 // AwaitsRenewal reports whether a peer has shown the store to be old, and the store has yet to take a new id.
 func (h *History) AwaitsRenewal() bool { return h.Past().OldID == h.owner.Record().ID }
 
-// NoteStanding must be given each state of a replica before that replica can act on it. state may be nil.
+// NoteStanding records whether the store has a replica that is known to be up to date, and so may vote. It must be
+// given each state of a replica before that replica can act on it. state may be nil.
 func (h *History) NoteStanding(state *backend.State) {
 	if state != nil && state.Standing == backend.Proven {
 		h.hasCounted.Store(true)
 	}
 }
 
-// HasCounted reports whether NoteStanding has seen a proven replica.
+// HasCounted reports whether the store has had, since this start, a replica that may have voted or counted towards a
+// quorum.
 func (h *History) HasCounted() bool { return h.hasCounted.Load() }
 
-// IsBehind reports whether a peer's notes show the store to be an old copy: one of them names a point that this disk
-// has never passed.
+// IsBehind reports whether notes, a peer's records of how far this store has come, show it to be an old copy: one of
+// them names a position that this disk has never passed.
 //
-// A host may have been rolled back to a build that reports no points, been restored there, and have caught up. So a
-// note from before such a rollback is ignored if this start's verdict says that the disk has just been upgraded from
-// that build (CameForward).
+// A host may have been rolled back to a build that reports no positions, been restored there, and have caught up. So a
+// record from before such a rollback is ignored if atStart says that the disk has just been upgraded from that build
+// (CameForward).
 func (h *History) IsBehind(notes []runs.Point, atStart Verdict) bool {
 	id, past := h.owner.Record().ID, h.Past()
 	return slices.ContainsFunc(notes, func(p runs.Point) bool {
@@ -108,8 +112,8 @@ func (h *History) IsBehind(notes []runs.Point, atStart Verdict) bool {
 	})
 }
 
-// FollowsForks reports whether the given run of this disk began after the disk diverged from each newer copy that the
-// notes show.
+// FollowsForks reports whether the store's start with the id run came after this disk diverged from each newer copy of
+// itself. notes are the peers' records of those copies.
 func (h *History) FollowsForks(run uint64, notes []runs.Point) bool {
 	id, past := h.owner.Record().ID, h.Past()
 	return !slices.ContainsFunc(notes, func(p runs.Point) bool { return p.Store == id && !past.Covers(p) && !past.FollowsFork(run, p) })

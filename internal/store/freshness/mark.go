@@ -31,12 +31,12 @@ func fileName(host backend.HostID, store uint64, suffix string) string {
 	return fmt.Sprintf("host-%d-%016x%s", host, store, suffix)
 }
 
-// AppendMark encodes a mark into the empty buffer b.
+// AppendMark encodes a watermark, the record of how far the disk is synced, into the empty buffer b.
 func AppendMark(b []byte, m record.Mark) []byte {
 	return record.AppendNumbers(b, markMagic, m.Boot, m.Sequence, m.Generation, m.Mirrored)
 }
 
-// DecodeMark reports false if b is not a whole mark.
+// DecodeMark decodes what AppendMark has encoded. It reports false if b is torn or damaged.
 func DecodeMark(b []byte) (record.Mark, bool) {
 	n, ok := record.DecodeNumbers(b, markMagic, 4)
 	if !ok {
@@ -45,17 +45,19 @@ func DecodeMark(b []byte) (record.Mark, bool) {
 	return record.Mark{Boot: n[0], Sequence: n[1], Generation: n[2], Mirrored: n[3]}, true
 }
 
-// MarkFile keeps a store's sync watermark, a [record.Mark], in the runtime folder, with the small files that go with
-// it. The store advances the watermark after each sync and before the acknowledgement. Until Keep is called, that does
-// nothing.
+// MarkFile keeps the watermark, a file in the memory-backed runtime folder that records how far the store's disk is
+// synced, with the small files that go with it. The store advances the watermark after each sync and before the
+// acknowledgement. Until Keep is called, that does nothing.
 type MarkFile struct {
-	// Folder is the runtime folder, or nil if no mark is kept. The store sets it before any other call. After that only Renew replaces it.
+	// Folder is the memory-backed runtime folder, or nil if no watermark is kept. The store sets it before any other
+	// call. After that only Renew replaces it.
 	Folder folder.Runtime
 	owner  *Owner
 	// vmGeneration is the hypervisor's generation at this start, if hasVMGeneration. Both are set before the store serves.
 	vmGeneration    uint64
 	hasVMGeneration bool
-	// acceptedLast is what RecallAcceptance has found.
+	// acceptedLast says that this is the store which an operator has last confirmed as the host's real one, as
+	// RecallAcceptance has found.
 	acceptedLast bool
 
 	mu   sync.Mutex
@@ -68,9 +70,10 @@ type MarkFile struct {
 	// missing means that the file was deleted, and that Renew has so far failed to make it again.
 	missing bool
 	closed  bool
-	// acceptedID, unless 0, is the store that the note of RememberAcceptance should name.
+	// acceptedID, unless 0, is the id of the store that an operator has confirmed last, for RememberAcceptance's file.
 	acceptedID uint64
-	// tallies and vm are the files of restored.go. sealed is a buffer for encoding the tallies.
+	// tallies and vm are the files with the transport's counters and the hypervisor's generation number (restored.go).
+	// sealed is a buffer for encoding the counters.
 	tallies, vm companion
 	sealed      []byte
 }
@@ -86,8 +89,8 @@ func (f *MarkFile) nameWith(suffix string) string {
 	return fileName(r.Host, r.ID, suffix)
 }
 
-// Read returns the mark that the file holds, or nil if there is none that is whole. voided says that Void has left the file.
-// It fails with [disk.ErrLocked] if a copy of the store is running.
+// Read returns the watermark that the file holds, or nil if there is none that is intact. voided says that Void has
+// invalidated the file. It fails with [disk.ErrLocked] if a copy of the store is running.
 func (f *MarkFile) Read() (found *record.Mark, voided bool, err error) {
 	b, err := folder.ReadFile(f.Folder, f.nameWith(folder.MarkSuffix))
 	if err != nil {
@@ -99,12 +102,13 @@ func (f *MarkFile) Read() (found *record.Mark, voided bool, err error) {
 	return nil, bytes.HasPrefix(b, []byte(voidMagic)), nil
 }
 
-// Keep writes m as the mark, and holds the file open for Advance.
+// Keep writes m to the watermark file, and holds the file open for Advance.
 func (f *MarkFile) Keep(m record.Mark) error {
 	if f.Folder == nil {
 		return nil
 	}
-	// An existing mark is overwritten, and never emptied first. A crash in between would lose its evidence against an old disk.
+	// An existing watermark file is overwritten, and never emptied first. A crash in between would lose the evidence
+	// that the disk is an old copy.
 	name := f.nameWith(folder.MarkSuffix)
 	file, err := f.Folder.Open(name, true)
 	if errors.Is(err, disk.ErrLocked) {
@@ -122,7 +126,8 @@ func (f *MarkFile) Keep(m record.Mark) error {
 	return nil
 }
 
-// Advance raises the mark's counters to those of to. It takes to.Mirrored only together with a higher sync number.
+// Advance records that the disk is synced up to the given point. The counters never fall, and to.Mirrored is taken only
+// together with a higher batch number.
 func (f *MarkFile) Advance(to record.Mark) error {
 	return f.change(func(m *record.Mark) {
 		if m.Generation = max(m.Generation, to.Generation); to.Sequence > m.Sequence {
@@ -141,7 +146,7 @@ func (f *MarkFile) VouchFor(pair, sequence uint64) error {
 	})
 }
 
-// change rewrites the mark with one small write, which killing the process cannot tear.
+// change rewrites the watermark file with one small write, which killing the process cannot tear.
 func (f *MarkFile) change(change func(*record.Mark)) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -167,7 +172,7 @@ func (f *MarkFile) Void() error {
 	return err
 }
 
-// Forget deletes the mark and the files that go with it, as a reboot would. The store must not be serving.
+// Forget deletes the watermark file and the files that go with it, as a reboot would. The store must not be serving.
 func (f *MarkFile) Forget() error {
 	return cmp.Or(f.remove(folder.MarkSuffix), f.remove(TalliesSuffix), f.remove(VMSuffix), f.RecallAcceptance(Unknown))
 }
@@ -176,8 +181,9 @@ func (f *MarkFile) remove(suffix string) error {
 	return ignoreAbsent(f.Folder.Remove(f.nameWith(suffix)))
 }
 
-// Rename moves the mark and its companions to the names of the store's new id, after a peer has shown the disk to be old.
-// Under the former id, the mark would make the newer copy of the disk look old if that came back.
+// Rename moves the watermark file, and the files that go with it, to the names of the store's new id, after a peer has
+// shown the disk to be an old copy. Under the former id, the watermark would make the newer copy of the disk look old
+// if that came back.
 func (f *MarkFile) Rename(formerID uint64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -203,11 +209,12 @@ func (f *MarkFile) Rename(formerID uint64) error {
 	return err
 }
 
-// Renew makes the mark again, and the real runtime folder dir, if either was deleted or moved while the store is open.
-// systemd-logind, for one, deletes a user's files in /dev/shm when that user logs out.
+// Renew recreates the watermark file, and the real runtime folder dir, if either was deleted or moved while the store
+// is open. systemd-logind, for one, deletes a user's files in /dev/shm when that user logs out. The new file is as true
+// as the old one: it is written from memory, under the lock that each acknowledgement waits for.
 //
-// The new mark is as true as the old one: it is written from memory, under the lock that each acknowledgement waits for.
-// The caller keeps all others from using Folder meanwhile. closeOthers closes their files in it, just before it is replaced.
+// The caller keeps all others from using Folder meanwhile. closeOthers closes their files in it, just before it is
+// replaced.
 func (f *MarkFile) Renew(dir string, closeOthers func() error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -229,7 +236,7 @@ func (f *MarkFile) Renew(dir string, closeOthers func() error) {
 	f.missing = err != nil
 }
 
-// replaceFolder opens the runtime folder anew, and moves the mark there. The caller holds mu.
+// replaceFolder opens the runtime folder anew, and moves the watermark file there. The caller holds mu.
 func (f *MarkFile) replaceFolder(dir string, closeOthers func() error) error {
 	next, err := folder.OpenPrivate(dir, f.owner.Dir, true)
 	if err != nil {
@@ -259,7 +266,7 @@ func (f *MarkFile) replaceFolder(dir string, closeOthers func() error) error {
 	return nil
 }
 
-// Close closes the files. The caller closes Folder afterwards, which releases the lock on the mark.
+// Close closes the files. The caller closes Folder afterwards, which releases the lock on the watermark file.
 func (f *MarkFile) Close() (err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -23,20 +23,20 @@ type Peers struct {
 	mu       sync.Mutex
 	notes    runs.Notes
 	catchUps catchUps
-	// changes counts the changes to notes and catchUps, and saved is how many of those the file has.
+	// changes counts the changes to the records in memory, and saved is how many of those the file has.
 	changes, saved uint64
 }
 
-// NewPeers returns a Peers that cannot take notes until Begin.
+// NewPeers returns a Peers that cannot record the peers' reports until Begin is called.
 func NewPeers(owner *Owner) *Peers { return &Peers{owner: owner} }
 
 func (p *Peers) path() string { return filepath.Join(p.owner.Dir, peersName) }
 
-// Begin loads the file at the start of a run, which has the given replicas. If the file cannot be read it starts empty,
-// since the peers soon report their points again.
+// Begin loads the file PEERS at a start of the store. run is the id of that start, and replicas are the store's
+// replicas. If the file cannot be read, Begin starts empty, since the peers soon report their positions again.
 //
-// With outdated it discards the notes. That is for a disk on which a build has run that takes no notes: a peer may have
-// been restored meanwhile, and have caught up long ago.
+// With outdated it discards the recorded positions. That is for a disk on which a build has run that records none: a
+// peer may have been restored meanwhile, and have caught up long ago.
 func (p *Peers) Begin(run uint64, replicas []backend.Replica, outdated bool) error {
 	p.notes = runs.Notes{}
 	err := record.ReadSealed(p.owner.RetryingFS, p.path(), peersMagic, func(in *field.Reader) {
@@ -59,14 +59,14 @@ func (p *Peers) Begin(run uint64, replicas []backend.Replica, outdated bool) err
 	return nil
 }
 
-// NotesOf returns the last point that each store of a peer has reported.
+// NotesOf returns how far each store of a peer host had come when it last reported its position.
 func (p *Peers) NotesOf(peer backend.HostID) []runs.Point {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.Clone(p.notes[peer])
 }
 
-// Note takes a point that a peer has reported, as [runs.Notes.Take] does. It does no I/O.
+// Note records a peer's report of how far its store has come, as [runs.Notes.Take] does. It does no I/O.
 func (p *Peers) Note(peer backend.HostID, point runs.Point, shown []runs.Point) runs.Change {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -77,8 +77,8 @@ func (p *Peers) Note(peer backend.HostID, point runs.Point, shown []runs.Point) 
 	return change
 }
 
-// Save makes the file durable, if anything has changed. Only one call may run at a time.
-// It is repeated for as long as the host runs, so it does not use up the reserve of a full disk.
+// Save makes the file PEERS durable, if anything has changed. Only one call may run at a time. It is repeated for as
+// long as the host runs, so it may not use the space that is reserved for a full disk.
 func (p *Peers) Save() error {
 	p.mu.Lock()
 	changes, content := p.changes, append(p.notes.AppendDetails(p.notes.Append([]byte(peersMagic))), p.catchUps.encode()...)
@@ -96,7 +96,7 @@ func (p *Peers) Save() error {
 	return nil
 }
 
-// NoteCaughtUp records that a local replica has caught up with a leader in this run. It does no I/O.
+// NoteCaughtUp records that a local replica has caught up with a leader since the store's latest start. It does no I/O.
 func (p *Peers) NoteCaughtUp(group backend.GroupID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -106,7 +106,7 @@ func (p *Peers) NoteCaughtUp(group backend.GroupID) {
 	}
 }
 
-// CaughtUpIn returns the last run in which a local replica is known to have caught up, or 0.
+// CaughtUpIn returns the id of the store's last start after which a local replica is known to have caught up, or 0.
 func (p *Peers) CaughtUpIn(group backend.GroupID) uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()

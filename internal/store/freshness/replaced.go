@@ -12,17 +12,17 @@ import (
 
 const lastStoreMagic = "AFLOATA2"
 
-// LastStorePath names the file in an anchor's folder that says which store of a host, in one cluster, an operator has
-// accepted last.
-//
-// The anchor itself compares only the copies of one store. But a host that has had several stores, as after a new disk
-// or an import, can also be restored onto an earlier store, which its own anchor still shows to be current.
+// LastStorePath names a file in the anchor's folder, which is never restored from a backup. The file says which store
+// of a host, in one cluster, an operator has last confirmed as the real one. The other files there compare only the
+// copies of one store. But a host that has had several stores, as after a new disk or an import, can also be restored
+// onto an earlier store, which those files still show to be current.
 func LastStorePath(dir string, r *record.Record) string {
 	return filepath.Join(dir, fmt.Sprintf("host-%d-%016x.store", r.Host, r.ClusterID))
 }
 
-// NameLastStore durably writes the store's id to the file at [LastStorePath], if r is accepted, anchored and in a
-// cluster. The store calls it before it writes any record that may be the first to be all three.
+// NameLastStore durably writes the store's id to the file at [LastStorePath], if an operator has confirmed the store,
+// and it has both an anchor folder and a cluster. The store calls it before it writes any record in which all three may
+// hold for the first time.
 func (a *Anchor) NameLastStore(r *record.Record) error {
 	if !r.Accepted || r.AnchorDir == "" || r.ClusterID == 0 {
 		return nil
@@ -37,8 +37,8 @@ func (a *Anchor) NameLastStore(r *record.Record) error {
 	return nil
 }
 
-// forgetLastStore deletes the file at [LastStorePath] when the anchor (the durable copy of the sync watermark) is given
-// up, since nothing would keep it true from then on.
+// forgetLastStore deletes the file at [LastStorePath] when the store stops using its anchor folder, since nothing would
+// keep the file true from then on.
 func (a *Anchor) forgetLastStore(r *record.Record) error {
 	if err := cmp.Or(ignoreAbsent(a.FS.Remove(LastStorePath(r.AnchorDir, r))), a.FS.SyncDir(r.AnchorDir)); err != nil {
 		return fmt.Errorf("give up the anchor: %w", err)
@@ -46,12 +46,10 @@ func (a *Anchor) forgetLastStore(r *record.Record) error {
 	return nil
 }
 
-// WasReplaced reports whether another store has been accepted after this one. Like Read, it looks in the folder that
-// STORE names and in dir.
-//
-// A store that is not accepted never counts as replaced, unless its boot is 0. A start that has found the store
-// replaced clears its acceptance and its boot together, and if that start was interrupted, the next must reach the same
-// verdict.
+// WasReplaced reports whether an operator has confirmed another store of this host after this one. Like Read, it looks
+// in the folder that the STORE file names and in dir. An unconfirmed store never counts as replaced, unless its Boot
+// field is 0. A start that has found the store replaced clears Accepted and Boot together, and if that start was
+// interrupted, the next must reach the same verdict.
 func (a *Anchor) WasReplaced(dir string) (bool, error) {
 	r := a.owner.Record()
 	for _, dir := range []string{r.AnchorDir, dir} {

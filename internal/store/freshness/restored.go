@@ -20,13 +20,15 @@ const (
 	VMSuffix, vmMagic = ".vm", "AFLOATG1"
 )
 
-// disownedName is an empty file in the store's folder. It means the same as a voided mark, and also outlasts a reboot.
+// disownedName is an empty file in the store's folder. It says that the machine was found to have been restored
+// together with its memory. An invalidated watermark says the same, but does not outlast a reboot.
 const disownedName = "DISOWNED"
 
-// ErrClosed says that the store is closed, or has voided its mark and is stopping.
+// ErrClosed says that the store is closed, or is stopping because its machine was restored together with its memory.
 var ErrClosed = errors.New("the store is closed")
 
-// companion is one of the two files beside the mark. It is guarded by MarkFile.mu.
+// companion is one of the two files beside the watermark that reveal the restore of a virtual machine with its memory.
+// It is guarded by MarkFile.mu.
 type companion struct {
 	suffix  string
 	file    disk.File // nil until it is written
@@ -56,7 +58,8 @@ func (c *companion) abandon() {
 	}
 }
 
-// renewCompanions writes each companion again whose file has been deleted. The caller holds mu.
+// renewCompanions rewrites the files with the transport's counters and the hypervisor's generation, if they have been
+// deleted. The caller holds mu.
 func (f *MarkFile) renewCompanions() {
 	for _, c := range f.companions() {
 		if c.file != nil {
@@ -80,8 +83,8 @@ func (f *MarkFile) LoadTallies() []byte {
 	return content
 }
 
-// SaveTallies writes the transport's counters beside the mark. Where no mark is kept, it does nothing.
-// It returns [ErrClosed] once the mark is voided or closed.
+// SaveTallies writes the transport's counters to the runtime folder, if there is one. It returns [ErrClosed] after Void
+// or Close.
 func (f *MarkFile) SaveTallies(content []byte) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -109,8 +112,8 @@ func (f *MarkFile) DropTallies() error {
 
 func (f *MarkFile) disownedPath() string { return filepath.Join(f.owner.Dir, disownedName) }
 
-// RecordVoiding durably makes the file DISOWNED if Void has been called. The store calls it as it closes,
-// since Void must not wait for the disk.
+// RecordVoiding durably creates the file DISOWNED if Void has reported that the machine was restored with its memory.
+// The store calls it as it closes, since Void must not wait for the disk.
 func (f *MarkFile) RecordVoiding() error {
 	f.mu.Lock()
 	voided := f.voided
@@ -121,8 +124,9 @@ func (f *MarkFile) RecordVoiding() error {
 	return disk.ReplaceFile(f.owner.FS, f.disownedPath(), nil)
 }
 
-// MemoryWasRestored reports whether the last run has left the file DISOWNED, or the hypervisor's generation
-// has changed since the last start. vmGeneration returns that number, and is nil if there is no such hypervisor.
+// MemoryWasRestored reports whether the machine was restored together with its memory: the last process has left the
+// file DISOWNED, or the hypervisor's generation has changed since the last start. vmGeneration returns that number, and
+// is nil if there is no such hypervisor.
 func (f *MarkFile) MemoryWasRestored(vmGeneration func() uint64) (bool, error) {
 	_, err := disk.ReadFile(f.owner.FS, f.disownedPath())
 	disowned := err == nil
@@ -141,9 +145,9 @@ func (f *MarkFile) MemoryWasRestored(vmGeneration func() uint64) (bool, error) {
 // VMGeneration returns the hypervisor's generation as MemoryWasRestored has seen it.
 func (f *MarkFile) VMGeneration() uint64 { return f.vmGeneration }
 
-// KeepCompanions replaces the evidence of a restore with the hypervisor's generation at this start. So it must come
-// after the standings are durably lowered. It must also come before Keep, so that no new sync watermark is without its
-// generation.
+// KeepCompanions replaces the evidence that the machine was restored with the hypervisor's generation at this start. So
+// it must come after the replicas are durably marked as possibly out of date. It must also come before Keep, so that no
+// new watermark is without its generation.
 func (f *MarkFile) KeepCompanions(memoryRestored bool) error {
 	if memoryRestored {
 		if err := ignoreAbsent(f.owner.FS.Remove(f.disownedPath())); err != nil {

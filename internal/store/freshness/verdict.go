@@ -10,10 +10,12 @@ import (
 // Evidence is all that a start knows about the age of its disk. Only Record and Sequence are required.
 // The zero value of each other field means that nothing was found.
 type Evidence struct {
-	// Record is STORE, and Sequence is the sync number of the backend that is judged, as they were when that had been opened.
+	// Record is the content of the STORE file, and Sequence is the last batch number of the backend that is judged.
+	// Both are as of just after that backend was opened.
 	Record   *record.Record
 	Sequence uint64
-	// Mark is the sync watermark or the anchor's value, whichever [Choose] has chosen, or nil if there is neither.
+	// Mark is how far the disk had been synced, according to the watermark file or the anchor files, whichever [Choose]
+	// has chosen. It is nil if there is neither.
 	Mark *record.Mark
 
 	// MirrorSequence is the highest sync number that the mirror backend may have been given.
@@ -21,22 +23,27 @@ type Evidence struct {
 	// MirrorWasAuthority says that the mirror backend was the authoritative backend until an offline rollback, which
 	// found the present authority complete.
 	MirrorWasAuthority bool
-	// TakenUpStale says that an offline rollback has made an incomplete mirror the authoritative backend, and that the
-	// host has not started since.
+	// TakenUpStale says that an offline rollback has switched to a backend that may lack acknowledged writes, and that
+	// the host has not started since.
 	TakenUpStale bool
 
-	// Replaced says that the anchor's folder names another store of this host, which an operator has accepted after this one.
+	// Replaced says that an operator has confirmed another store of this host after this one, according to the anchor
+	// folder, which is never restored.
 	Replaced bool
 	// ShownOld says that a peer has shown the store to be an old copy, and that the store has not taken a new id since.
 	ShownOld bool
-	// MemoryRestored says that the machine was restored together with its memory, so that the mark may be as old as the disk.
+	// MemoryRestored says that the machine was restored together with its memory, so that the watermark in memory may
+	// be as old as the disk.
 	MemoryRestored bool
-	// UnrecordedRun says that the history lacks the disk's last run, as it does after a build that keeps no history.
+	// UnrecordedRun says that the store's history of starts lacks the last start on this disk, as it does after a build
+	// that keeps no history.
 	UnrecordedRun bool
 
-	// AnyProven and AnyUnproven say whether the disk holds a replica with that standing.
+	// AnyProven says that the disk holds a replica that was known to be up to date, and AnyUnproven one that might have
+	// been out of date.
 	AnyProven, AnyUnproven bool
-	// TrustDisk is the operator's promise that the disk is never restored, so that it needs no mark.
+	// TrustDisk is the operator's promise that the disk is never restored from a backup, so that it counts as current
+	// without a watermark.
 	TrustDisk bool
 }
 
@@ -44,8 +51,8 @@ type Evidence struct {
 type State int
 
 const (
-	// Unknown means that no sync watermark shows the disk to be current, and nothing shows it to be old. That is normal
-	// after a reboot without an anchor.
+	// Unknown means that nothing shows the disk to be current, and nothing shows it to be old. That is normal after a
+	// reboot, unless a durable anchor file records how far the disk was synced.
 	Unknown State = iota
 	// Current means that the disk holds all that the sync watermark says was acknowledged.
 	Current
@@ -55,23 +62,25 @@ const (
 
 func (s State) String() string { return [...]string{"unknown", "current", "behind"}[s] }
 
-// Verdict is what follows from the evidence.
+// Verdict says whether a store's disk is current, and how far its replicas may be trusted.
 type Verdict struct {
 	Disk State
-	// Limit is the highest standing that a replica may keep. Unless that is Proven, Why gives the reason, for the log.
+	// Limit caps how far a replica is still trusted to be up to date. Unless that is Proven, which is full trust, Why
+	// gives the reason, for the log.
 	Limit backend.Standing
 	Why   string
-	// KeptLimit is the highest standing for the replicas in kept former authorities. Unlike Limit, a stale offline
-	// rollback does not lower it.
+	// KeptLimit is the same cap as Limit, for the replicas in former primary backends that are preserved. Unlike Limit,
+	// an offline rollback to an incomplete backend does not lower it.
 	KeptLimit backend.Standing
 
 	// MirrorIsNewer means that the mirror backend may have acknowledged writes that the authoritative backend lacks,
 	// and so must be kept.
 	MirrorIsNewer bool
-	// TakenOnTrust means that some replica stays proven only because of TrustDisk.
+	// TakenOnTrust means that some replica still counts as up to date only because of TrustDisk.
 	TakenOnTrust bool
-	// CameForward means that a build which keeps no history has just run on this very disk, and has left a replica
-	// proven and none unproven. Notes that the peers took before that run then say nothing against the disk: see [History.IsBehind].
+	// CameForward means that an earlier build, which keeps no history of its starts, has just run on this very disk,
+	// and has left some replica known to be up to date (proven) and none in doubt (unproven). What the peers recorded
+	// of the store before that then says nothing against the disk: see [History.IsBehind].
 	CameForward bool
 }
 
@@ -94,7 +103,8 @@ func Judge(e Evidence) Verdict {
 	default:
 		v.Limit, v.Why = backend.Unproven, "no mark vouches for the disk"
 	}
-	// The rollback has made the replicas stale already, but the backend may since have been restored to before that.
+	// The rollback has already marked the replicas as out of date, but the backend may since have been restored to
+	// before that.
 	if v.KeptLimit = v.Limit; e.TakenUpStale {
 		v.Limit, v.Why = backend.Stale, "it was taken up from a mirror that may lack saved writes"
 	}
@@ -104,7 +114,8 @@ func Judge(e Evidence) Verdict {
 	return v
 }
 
-// byMark compares the backend with STORE, and both with the mark.
+// byMark judges the disk by comparing the backend's last batch number with the one in the STORE file, and both with the
+// watermark.
 func (e Evidence) byMark() State {
 	r, found := e.Record, e.Mark
 	covered := func(m record.Mark) bool { return m.Covers(*found) }
@@ -133,7 +144,8 @@ func (e Evidence) mirrorIsNewer(byMark State) bool {
 	case byMark == Behind: // The authority has lost something, so even one more batch may have been acknowledged.
 		return e.MirrorSequence > e.Sequence
 	case e.MirrorSequence == e.Sequence+2 && e.MirrorWasAuthority:
-		// Before the rollback, a start lowered standings in that backend alone, and then crashed. It acknowledged nothing.
+		// Before the rollback, a start marked the replicas as out of date in the former primary backend alone, and then
+		// crashed. That extra batch acknowledged nothing.
 		return false
 	}
 	return e.MirrorSequence > e.Sequence+1
@@ -146,8 +158,8 @@ func Choose(mark *record.Mark, anchors []record.Mark, generation uint64) *record
 		return mark
 	}
 	newest := slices.MaxFunc(anchors, record.Mark.Compare)
-	// An anchor (the durable copy of the sync watermark) has two files. If only one is whole, it may be the older, so
-	// it can show that a disk is old but never that it is current.
+	// The anchor is written to two files in turn. If only one is intact, it may be the older, so it can show that a
+	// disk is old but never that it is current.
 	if len(anchors) == 1 && newest.Generation <= generation {
 		return mark
 	}

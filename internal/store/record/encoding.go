@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// FirstMagic begins a record that has neither an anchor nor extensions.
+	// FirstMagic begins a STORE record that has neither an AnchorDir nor extensions.
 	FirstMagic = "AFLOATS1"
-	// anchoredMagic begins a record that ends with the anchor's folder. A build that would not keep the anchor up to date refuses it.
+	// anchoredMagic begins a STORE record that ends with AnchorDir. A build that would not keep the files in that
+	// folder up to date refuses it.
 	anchoredMagic = "AFLOATSA"
 	// maxMendedBytes bounds the search for a wrong byte, whose time grows with the square of the size. A record has a few hundred bytes.
 	maxMendedBytes = 4 << 10

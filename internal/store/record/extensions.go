@@ -6,8 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// extendedMagic begins a record that ends with the anchor's folder, which may be empty, and with extensions.
-// A build that knows only the first format refuses it, so only a store of the second format may have extensions.
+// extendedMagic begins a STORE record that ends with AnchorDir, which may be empty, and with extensions. A build that
+// knows only on-disk format 1 refuses it, so only a store of format 2 may have extensions.
 const extendedMagic = "AFLOATSX"
 
 // Extension is a field that a later build has added to the record. A build keeps the extensions that it does not know,

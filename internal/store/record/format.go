@@ -3,19 +3,20 @@ package record
 import "slices"
 
 const (
-	// copiesTag is the required extension that gives a store the second format.
+	// copiesTag names the required extension that marks a store as having on-disk format 2.
 	copiesTag = "copies"
-	// upgradedFloor is the lowest protocol level that only builds with the second format support.
+	// upgradedFloor is the lowest protocol feature level that only builds with on-disk format 2 support.
 	upgradedFloor = 3
 
-	// UpgradedClusterBits, as the low bits of a cluster's id, say that every initial member knew the second format,
-	// much as a UUID names its version. So a new store learns its format together with the id. A build that knows only
-	// the first format draws such an id by chance once in 2²⁴ times, and then refuses the stores that this build has
-	// added to the cluster.
+	// UpgradedClusterBits, as the low bits of a cluster's id, say that every initial member knew on-disk format 2, much
+	// as a UUID names its version. So a new store learns its format together with the id. A build that knows only
+	// format 1 draws such an id by chance once in 2²⁴ times, and then refuses the stores that this build has added to
+	// the cluster.
 	upgradedClusterMask, UpgradedClusterBits = 1<<24 - 1, 0x5ec0d2
 )
 
-// NewClusterID makes a cluster's id from a random number. With upgraded, every store that joins the cluster takes the second format.
+// NewClusterID makes a cluster's id from a random number. With upgraded, the id tells every store that joins the
+// cluster to use on-disk format 2.
 func NewClusterID(random uint64, upgraded bool) uint64 {
 	if upgraded {
 		return random&^upgradedClusterMask | UpgradedClusterBits
@@ -25,7 +26,7 @@ func NewClusterID(random uint64, upgraded bool) uint64 {
 	return max(random, 1)
 }
 
-// KeepsCopies reports whether the store has the second format.
+// KeepsCopies reports whether the store has on-disk format 2, in which each small batch is also saved to a backup file.
 func (r *Record) KeepsCopies() bool {
 	return slices.ContainsFunc(r.Extensions, func(e Extension) bool { return e.Tag == copiesTag })
 }

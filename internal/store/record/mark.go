@@ -2,17 +2,20 @@ package record
 
 import "cmp"
 
-// MaxLeftMarks bounds [Record.LeftMarks].
+// MaxLeftMarks bounds [Record.LeftMarks], the list of watermarks from earlier starts that were not found and may yet
+// turn up.
 const MaxLeftMarks = 16
 
 // Mark is a watermark: it says how far the disk had got when the store last acknowledged anything. The store keeps it in
 // a memory-backed file, which outlives the process but is not restored with the disk, and so shows whether the disk is an older copy.
 type Mark struct {
-	// Boot names the start that wrote the mark. Sequence is the authoritative backend's sync number, and Generation is
-	// that of STORE. Both counters are needed, since either the backend or STORE could be restored without the other.
+	// Boot is the random id of the store's start that wrote this value. Sequence is the number of the primary backend's
+	// last synced batch, and Generation counts the writes of the STORE file. Both counters are needed, since either the
+	// backend or STORE could be restored without the other.
 	Boot, Sequence, Generation uint64
-	// Mirrored, unless 0, is the [Record.Pair] of an authority and a mirror backend that have both been given every
+	// Mirrored, unless 0, identifies ([Record.Pair]) a primary and a second backend that have both been given every
 	// batch up to Sequence.
+	// {207x}
 	Mirrored uint64
 }
 
@@ -26,11 +29,10 @@ func (m Mark) Compare(other Mark) int {
 	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Sequence, other.Sequence))
 }
 
-// LastMarks returns the highest watermarks that the disk's last run can have left, given the authority's sync number.
-//
-// A start writes STORE before the watermark, so the watermark may still name the prior boot. An older copy of the disk
-// gains nothing from that: it names only boots that came before the copy was made, and the watermark never returns to
-// one of those.
+// LastMarks returns the highest watermarks (records of how far the disk was synced) that the last process on this disk
+// can have left, given the primary backend's last batch number. A start writes the STORE file before the watermark, so
+// the watermark may still name the start before. An older copy of the disk gains nothing from that: it names only
+// starts that came before the copy was made, and the watermark never returns to one of those.
 func (r *Record) LastMarks(sequence uint64) (marks []Mark) {
 	for _, boot := range []uint64{r.PriorBoot, r.Boot} {
 		if boot != 0 {

@@ -155,8 +155,9 @@ func (r *Record) HasMirrorOutside(instance uint64) bool {
 	return slices.ContainsFunc(r.MirrorsOutside(), func(p Place) bool { return p.Instance == instance })
 }
 
-// RollbackTarget returns the backend that an offline rollback goes to. That is to, unless it is "". The default is
-// the mirror if that has been the authority, else the newest kept backend, else the authority itself.
+// RollbackTarget returns the name of the backend that an offline rollback goes to. That is the argument, unless it is
+// "". The default is the second backend if that was once the primary, else the newest backend in Kept, else the primary
+// itself.
 func (r *Record) RollbackTarget(to string) string {
 	if r.WayBack && r.Mirror.Exists() {
 		return cmp.Or(to, r.Mirror.Backend)
@@ -172,7 +173,7 @@ func (r *Record) Floor(kind string) backend.Level {
 	return backend.FirstLevel.Join(backend.Level{Protocol: r.ProtocolFloor, App: r.AppFloors[kind]})
 }
 
-// Floors returns the Floor of each kind that has been pinned.
+// Floors returns the minimum feature level of each kind of state machine for which one has been recorded.
 func (r *Record) Floors() map[string]backend.Level {
 	floors := make(map[string]backend.Level, len(r.AppFloors))
 	for kind := range r.AppFloors {
@@ -181,7 +182,8 @@ func (r *Record) Floors() map[string]backend.Level {
 	return floors
 }
 
-// Pin raises the floor of a kind to at least level.
+// Pin raises to at least level the feature level that a release must support, for a kind of state machine, to open the
+// store.
 func (r *Record) Pin(kind string, level backend.Level) {
 	if !r.Floor(kind).Covers(level) {
 		level = r.Floor(kind).Join(level)
