@@ -7,10 +7,11 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// This file is admission control. A write that does not fit its flow's windows (flow.go) is held in a queue, where it
-// can still be refused. A burst, such as the backlog after a failover, is worked off. But once a write has queued for
-// so long that it might not finish in time, its flow is overloaded. The flow then queues no more than half of what it
-// has in flight, and refuses further writes at once, until it has refused none for an election timeout.
+// This file is admission control. A flow is one group's writes of one size class, and its windows bound the bytes in
+// flight (flow.go). A write that does not fit is held in a queue, where it can still be refused. A burst, such as the
+// backlog after a failover, is worked off. But once a write has queued for so long that it might not finish in time,
+// its flow is overloaded. The flow then queues no more than half of what it has in flight, and refuses further writes
+// at once, until it has refused none for an election timeout.
 //
 // Even during a backlog, a write is refused if it could no longer finish in time, at its follower or at the leader.
 
@@ -20,16 +21,18 @@ type admission struct {
 	logged logged
 	// distance is the network time of a write ([raft.Node.Distance]), as of the last time that writes were dispatched.
 	distance time.Duration
-	// timedAt is the last beat (slow tick) in which the replica has sent echoes to measure its round trips.
+	// timedAt is the number of the last slow timer tick in which the replica has pinged its peers to measure round-trip
+	// times.
 	timedAt uint64
 	// backlog is how long the oldest write had already waited, for example for a leader, when it began to wait only for
-	// a window. That time does not count as overload. While a group keeps up, no write gets older than this.
+	// the limits on bytes in flight. That time does not count as overload. While a group keeps up, no write gets older
+	// than this.
 	backlog time.Duration
 
 	pendingBytes int
-	// refusedBytes, unless 0, is the size from which new writes are refused before they reach the shard.
+	// refusedBytes, unless 0, is the size from which new writes are refused before they reach the event loop.
 	refusedBytes int32
-	// queues means that some held write is waiting for room in a window.
+	// queues means that some write is held because too many bytes are already in flight.
 	queues bool
 }
 
@@ -52,7 +55,7 @@ func (r *replica) admit(p *Proposal) {
 // short.
 func (p *Proposal) insists() bool { return p.ambiguous || p.overdue }
 
-// isOverloaded reports whether the shard has lately refused a write as overload.
+// isOverloaded reports whether this event loop has lately refused a write because of overload.
 func (s *Shard) isOverloaded() bool { return s.host.Now < s.host.OverloadedUntil }
 
 // isCrowded reports whether a group's writes of one size class are overloaded, and their queue is full. Under overload,
@@ -63,9 +66,9 @@ func (f *flow) isCrowded() bool {
 
 func (f *flow) refuses() bool { return !f.replica.hasRoom(f.class) || f.isCrowded() }
 
-// hasRoom reports whether there is memory for another request of a size class. Busy groups share half of the shard's
-// MaxPendingBytes, and the other half is kept for groups that have little pending. When a smaller request asks, pending
-// large writes count at half their size.
+// hasRoom reports whether there is memory for another request of a size class. Busy groups share half of the event
+// loop's MaxPendingBytes, and the other half is kept for groups that have little pending. When a smaller request asks,
+// pending large writes count at half their size.
 func (r *replica) hasRoom(c class) bool {
 	used, limit := r.shard.pendingBytes, r.shard.config.MaxPendingBytes
 	shared := used
@@ -129,7 +132,7 @@ func (r *replica) hasTimeFor(p *Proposal) bool {
 }
 
 // flightTime returns how long a write is expected to take once it is sent, under overload. Large writes can take longer
-// than the windows' target time.
+// than the latency that admission control aims for.
 func (r *replica) flightTime(p *Proposal) time.Duration {
 	return min(max(r.aim(), r.flow(p.class).window.shown.took), r.shard.config.RequestTimeout/2)
 }
@@ -152,7 +155,7 @@ func (r *replica) shedBehindLeader() {
 }
 
 // startQueueing restarts the measurement of queueing time. It is called whenever the held writes have been waiting for
-// something other than a window, such as a leader.
+// something other than the limits on bytes in flight, such as a leader.
 func (r *replica) startQueueing() {
 	r.backlog = 0
 	for _, p := range r.held {
@@ -175,8 +178,8 @@ func (r *replica) leastRefused() int {
 	return 0
 }
 
-// refuseFrom tells the shard's owner the size from which writes are refused, or 0 for none. The owner can then refuse
-// them before they cost anything.
+// refuseFrom tells the host, through Config.OnFull, the size from which this group's writes are refused, or 0 for none.
+// The host can then refuse them before they cost anything.
 func (r *replica) refuseFrom(bytes int) {
 	if on := r.shard.config.OnFull; on != nil && bytes != int(r.refusedBytes) {
 		on(r.group, bytes)
@@ -184,8 +187,8 @@ func (r *replica) refuseFrom(bytes int) {
 	r.refusedBytes = int32(bytes)
 }
 
-// reviewRefusals runs whenever the replica advances, and tells the owner if the size from which writes are refused has
-// changed.
+// reviewRefusals runs whenever the event loop processes the replica, and tells the host if the size from which writes
+// are refused has changed.
 func (r *replica) reviewRefusals() {
 	if r.refusedBytes != 0 {
 		r.refuseFrom(r.leastRefused())

@@ -8,12 +8,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// If every initial member (founder) of a group loses its disk, no replica is left to object to a second bootstrap. So
-// before it proposes a group, the bootstrapping host (the proposer) announces it to the other hosts that it knows, and
-// waits until each has stored a note of that. The proposer stores a note too if it has an anchor, which outlasts its
-// disk. A later bootstrap asks those hosts anyway, and is refused if one has such a note. Only a store that Init
-// accepted is sure to have missed no note, so one of those must answer too, unless the application keeps a record of
-// its own.
+// If every initial member of a group loses its disk, no replica is left to object to a second bootstrap. So before it
+// creates a group, the bootstrapping host (the proposer) announces it to the other hosts that it knows, and waits until
+// each has stored a note of that. The proposer stores a note too if it has a folder that outlasts its disk (an anchor).
+// A later bootstrap asks those hosts anyway, and is refused if one has such a note. Only a store that has existed since
+// Init created the cluster is sure to have missed no note, so one of those must answer too, unless the application
+// keeps a record of its own.
 //
 // A bootstrap whose caller sets NeverServed must go on while a host is down. So it tells the same hosts, but waits for
 // none of them.
@@ -29,11 +29,11 @@ type announcement struct {
 	// number distinguishes the replies to the announcement from the replies to the bootstrap's questions.
 	number  backend.Incarnation
 	awaited []backend.HostID
-	// proposer, unless nil, is advanced by each reply. The announcement is given up at until, unless the proposer waits
-	// for it.
+	// proposer, unless nil, is the bootstrap that takes its next step on each reply. until is when the announcement is
+	// given up, unless that bootstrap waits for it.
 	proposer *proposer
 	until    time.Duration
-	// begun means that the proposer's own note is written, and the announcement has been sent once.
+	// begun means that this host has recorded that it is bootstrapping the group, and has sent the announcement once.
 	begun bool
 }
 
@@ -56,12 +56,13 @@ func (s *Shard) announceAgain(f *Founding) {
 	}
 }
 
-// leavesNotes reports whether the bootstrap is announced to other hosts. That is unnecessary if NeverServed comes from
-// an application's record, which every later bootstrap must pass too.
+// leavesNotes reports whether the bootstrap is announced to other hosts, which then refuse a second one. That is
+// unnecessary if the application keeps its own record of groups, which says that this one has never served, and which
+// every later bootstrap must pass too.
 func (f *Founding) leavesNotes() bool { return !f.NeverServed || !f.Enlisted }
 
-// announce reports whether the other hosts have stored the notes that the bootstrap needs. If not, it starts the
-// announcement, which advances the proposer as the replies arrive.
+// announce reports whether the other hosts have stored a note of this bootstrap, with which they can refuse a second
+// one. If not, it starts the announcement, whose replies move the bootstrap on.
 func (p *proposer) announce() bool {
 	s := p.shard
 	if p.announcement == nil && p.leavesNotes() && !p.restores() { // The peers of a restore are about to be members.
@@ -82,8 +83,8 @@ func (p *proposer) announce() bool {
 	return a == nil || (a.begun || len(a.awaited) == 0) && len(p.unnoted()) == 0
 }
 
-// unnoted returns the hosts whose notes the proposer still waits for. It skips any that a later call of Create has
-// dropped from Peers.
+// unnoted returns the hosts that have yet to confirm that they have stored a note of this bootstrap. It skips any that
+// a later call of Create has dropped from Peers.
 func (p *proposer) unnoted() []backend.HostID {
 	if p.announcement == nil || p.NeverServed {
 		return nil
@@ -93,7 +94,8 @@ func (p *proposer) unnoted() []backend.HostID {
 	})
 }
 
-// endProposal ends this store's right to repeat a group's bootstrap despite the notes of it, and then calls then.
+// endProposal ends this store's right to repeat a group's bootstrap although other hosts remember the first attempt,
+// and then calls then.
 func (s *Shard) endProposal(group backend.GroupID, then func()) {
 	if !s.store.Proposes(group) {
 		then()

@@ -22,14 +22,15 @@ type applier struct {
 	loaded  []backend.Entry
 	tails   []*Tail
 
-	// applied, level and kept are copies of the machine's values, as of its last job.
+	// applied, level and kept are copies of the state machine's values as of its last job: its last applied index, its
+	// feature level, and how far its own files had come when it was opened.
 	applied uint64
 	level   backend.Level
 	kept    machine.Stamp
 	// keptQuestion, unless 0, is a request for a read index, which must show that the group has committed all that the
 	// state machine's files hold: see checkKeptCommitted.
 	keptQuestion uint64
-	// recentBytes is about how many bytes of entries the replica has applied in the last two beats.
+	// recentBytes is about how many bytes of entries the replica has applied in the last fifth of an election timeout.
 	recentBytes int
 
 	// queryable is zero unless queries may run concurrently with the state machine's other jobs.
@@ -45,9 +46,9 @@ type applier struct {
 type applyJob struct {
 	replica *replica
 	entries []backend.Entry
-	// winners are this host's proposals among the entries, in the same order. Whoever sets answered must answer them:
-	// the job once it has applied them, or the shard once it has waited for too long. Reads are claimed one by one
-	// through readsAnswered instead, since any one query may hang.
+	// winners are this host's proposals that were committed as some of the entries, in the same order. Whoever sets
+	// answered must answer them: the job once it has applied them, or the event loop once it has waited for too long.
+	// Reads are claimed one by one through readsAnswered instead, since any one query may hang.
 	winners       []*Proposal
 	reads         []Read
 	answered      atomic.Bool
@@ -58,7 +59,7 @@ type applyJob struct {
 	largeBytes int
 	// queryingAt, unless 0, is the time of the first beat (slow tick) at which the job had answered a read.
 	queryingAt time.Duration
-	// outcomes has one element for each of the winners.
+	// outcomes has the result of each proposal in winners, in the same order.
 	outcomes  []machine.Outcome
 	startedAt time.Duration
 	// capture means that the job finally captures the state for a snapshot, and checksum that it does so to hash the
@@ -318,8 +319,8 @@ func (r *replica) machineReturned(fault error, index uint64) {
 	}
 }
 
-// noteOpened runs after a job that may have opened the state machine. If its files go beyond the known commit index, it
-// asks for a read index to check them against.
+// noteOpened runs after a job that may have opened the state machine. If its files hold entries beyond the known commit
+// index, noteOpened asks for a read index, to check that those entries are really committed.
 func (r *replica) noteOpened() {
 	if r.kept != r.machine.Kept() {
 		r.kept, r.keptQuestion = r.machine.Kept(), 0

@@ -31,7 +31,8 @@ type archiving struct {
 	// commitAtPause is the replica's commit index at the last call of LogEnds. archived is the index up to which the
 	// archive has all entries.
 	commitAtPause, archived uint64
-	// unwanted, unless it is zero, is the point up to which the log is dropped as soon as the archive has it.
+	// unwanted, unless it is zero, is the end of a part of the log that holds deleted data. That part is dropped as
+	// soon as the archive has it.
 	unwanted mark
 }
 
@@ -75,8 +76,8 @@ func (r *replica) dropsOnceArchived(upTo mark) bool {
 	return true
 }
 
-// keepsForArchive reports whether the log before a mark must be kept for the archive, although the usual amount of log
-// already follows it.
+// keepsForArchive reports whether the log up to the point m must be kept until the archive has it, although the usual
+// amount of log already follows that point.
 func (r *replica) keepsForArchive(m mark, usualBytes int64) bool {
 	s := r.shard
 	return s.host.Now < s.keepsForArchiveUntil && m.index > r.archived && float64(r.logBytes-m.bytes-usualBytes) < archiveKeepBytes*(1-s.space.Pressure)

@@ -19,7 +19,8 @@ type Backup struct {
 	// To receives the snapshot. It must fail its writes once the task has ended, since the replica takes no other
 	// snapshot until they return.
 	To io.Writer
-	// Cut, unless 0, is passed to the kind's SnapshotAtCut.
+	// Cut, unless 0, identifies an earlier state that is consistent across groups, which is backed up instead of the
+	// present one. It is passed to the state machine's SnapshotAtCut.
 	Cut uint64
 	// Kind and Header describe what was written. They may be read once the task has succeeded.
 	Kind   string
@@ -66,7 +67,8 @@ func (b *Backup) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// writeBackup writes the capture of r.taking while the group goes on. write is nil if the capture has failed.
+// writeBackup writes the state that was captured for a backup, in the background while the group goes on. write is nil
+// if the capture has failed.
 func (r *replica) writeBackup(write func(io.Writer) error) {
 	b, t, err := r.nextBackup, r.taking, errCancelled
 	r.nextBackup = nil

@@ -21,7 +21,8 @@ type catchUp struct {
 	// pacing means that a follower is being sent entries as background work. It is sent them faster if writes come to
 	// need it.
 	pacing bool
-	// owedBytes is how much this follower has stored, and has yet to charge to its disk's budget.
+	// owedBytes is how much catch-up data this follower has stored, and has yet to charge to its disk's bandwidth
+	// budget for background work.
 	owedBytes int
 	paying    bool
 }

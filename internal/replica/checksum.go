@@ -30,7 +30,7 @@ const checksumMarker = "checksum"
 const maxYields = 3
 
 // exactResults returns how many of its newest entries a new state machine keeps individual result checksums for. Those
-// take up to about 20 KiB, so only a shard's first replicas get the full number. The others compare just as many
+// take up to about 20 KiB, so only an event loop's first replicas get the full number. The others compare just as many
 // results, but locate a difference less precisely.
 func (s *Shard) exactResults() uint32 {
 	if len(s.ordered) < 512 {
@@ -49,8 +49,8 @@ func cutAtMarker(entries []backend.Entry) ([]backend.Entry, bool) {
 	return entries, false
 }
 
-// holdsMarker reports whether the checksum marker at index must wait for a capture in progress to end. It cancels that
-// capture if nobody has asked for it.
+// holdsMarker reports whether the entry at index, which asks for a checksum of the state (a marker), must wait for a
+// snapshot in progress to end. It cancels that snapshot if nobody has asked for it.
 func (r *replica) holdsMarker(index uint64) bool {
 	t, h := r.taking, &r.shard.host
 	if t == nil {
@@ -78,7 +78,7 @@ func (r *replica) beginChecksum(index uint64) bool {
 	return true
 }
 
-// hashState hashes a capture while the group goes on. write is nil if the capture has failed.
+// hashState hashes a captured state in the background, while the group goes on. write is nil if the capture has failed.
 func (r *replica) hashState(write func(io.Writer) error) {
 	t, err := r.taking, errCancelled
 	sum := &status.Checksum{Index: t.header.Index, ByKind: r.machine.Kind().Checksum != nil, Results: r.machine.Results()}
@@ -97,9 +97,9 @@ func (r *replica) hashState(write func(io.Writer) error) {
 	})
 }
 
-// StartChecksum appends a checksum marker, and stores its index once it is committed. A marker that waited for the
-// leader's own snapshot would hold up the answers to writes. So a snapshot in progress is first given some time to
-// finish.
+// StartChecksum appends an entry at which every replica hashes its state (a marker), and stores its index once it is
+// committed. A marker that waited for the leader's own snapshot would hold up the answers to writes. So a snapshot in
+// progress is first given some time to finish.
 func StartChecksum(index *atomic.Uint64) Task {
 	var marker backend.Position
 	var waitsUntil time.Duration
@@ -122,8 +122,8 @@ func StartChecksum(index *atomic.Uint64) Task {
 	}}
 }
 
-// AwaitChecksum waits for the replica's checksum for the marker at index, and stores it in result. A replica keeps only
-// its latest checksum.
+// AwaitChecksum waits for the checksum of the replica's state at index, which StartChecksum has returned, and stores it
+// in result. A replica keeps only its latest checksum.
 func AwaitChecksum(index uint64, result *atomic.Pointer[status.Checksum]) Task {
 	var question uint64
 	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {

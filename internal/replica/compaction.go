@@ -22,13 +22,16 @@ const (
 	// these fractions.
 	leastIntervalShare, leastKeptShare = 1.0 / 8, 1.0 / 64
 
-	// thinPerKeep is how many thin snapshots (see thin.go) are taken while the log grows by the amount that is kept for
-	// followers. They cost little, and a restart must read only the log after the last one.
+	// thinPerKeep is how many snapshots without the application's state (thin ones: see thin.go) are taken while the
+	// log grows by the amount that is kept for followers. They cost little, and a restart must read only the log after
+	// the last one.
 	thinPerKeep = 8
-	// marksPerKeep is the number of steps in which the kept log is dropped.
+	// marksPerKeep is the number of equal parts into which the log that is kept for followers is divided. Old log is
+	// dropped one part at a time.
 	marksPerKeep = 16
-	// maxChanges bounds the entries that change members, seats or levels between two snapshots. Each restart
-	// of a member may add one, and they are kept in memory and in the replica's state record.
+	// maxChanges bounds the entries between two snapshots that change the members, the records of their stores, or the
+	// feature levels. Each restart of a member may add one, and they are kept in memory and in the replica's state
+	// record.
 	maxChanges = 256
 	// maxTerms bounds the number of terms in the log. The replica's state record lists them all, and each election
 	// writes that record several times.
@@ -43,8 +46,8 @@ type compaction struct {
 	appliedAt                 time.Duration
 	// packedBytes is how many bytes compression has saved in the entries since the snapshot.
 	packedBytes int64
-	// marks pair log indexes with values of logBytes, oldest first. The first is the newest mark that has enough log
-	// after it.
+	// marks are the points at which the log may be cut, oldest first. Each pairs a log index with the value of logBytes
+	// there. The first is the newest point that has enough log after it for followers.
 	marks []mark
 	// expendable is the index up to which the log may be dropped, once a snapshot covers it.
 	expendable uint64

@@ -6,10 +6,10 @@ import (
 )
 
 // A replica is created in one of two ways: this host bootstraps its group (founding.go), or a leader invites it. Either
-// way it starts stale, so a message alone never creates a voter that counts.
+// way it counts in no quorum at first (it is stale), so a message alone never creates a voter that counts.
 
-// nextBoot returns the boot number for a group's next replica on this host. It differs from that of every earlier
-// replica, so that a new replica is never mistaken for one that was deleted.
+// nextBoot returns the number that will identify the start (boot) of a group's next replica on this host. It differs
+// from that of every earlier replica, so that a new replica is never mistaken for one that was deleted.
 func (s *Shard) nextBoot(group backend.GroupID) uint64 { return s.config.Boot + s.deleted[group] }
 
 // receiveForAbsent handles a message for a group that has no replica here. If the message is a valid invitation, it

@@ -74,14 +74,15 @@ func (r *replica) askIfDissolved() {
 	}
 }
 
-// stoppedForRecovery reports whether the replica is being kept for the operator, since it may be all that is left of some history.
+// stoppedForRecovery reports whether a stopped replica must be kept for the operator, since after a forced recovery or
+// a doubtful removal it may hold the last copy of some writes.
 func (r *replica) stoppedForRecovery() bool {
 	return r.node.Withdrawn() || r.settingAside || r.shard.recoveries.GaveUp(r.group, r.node.Incarnation()) ||
 		slices.ContainsFunc([]error{errMetRecovery, errReplaced, errAbandoned, ErrRemovalInDoubt}, func(err error) bool { return errors.Is(r.failure, err) })
 }
 
-// saveTombstone stores a group's tombstone. kind is the group's kind while its state machine may still have files to
-// delete, and otherwise empty.
+// saveTombstone stores a group's tombstone. kind names the group's type of state machine while that may still have
+// files to delete, and is otherwise empty.
 func (s *Shard) saveTombstone(group backend.GroupID, kind string) {
 	grave := s.grave(group)
 	state := &backend.State{Group: group, Incarnation: grave.Incarnation, Kind: kind, Removed: grave.Index}
@@ -115,8 +116,8 @@ func (r *replica) closeDeparted(backOff raft.Ticks) {
 	s := r.shard
 	grave, removed := s.tombstones.Get(r.group) // Without a tombstone, keep the files: they may be the last copy of some history.
 	s.leaving[r.group] = true
-	// A group that continues from old disks keeps its incarnation. So its next replica here would take these files for
-	// its own, and overwrite them, unless they are quarantined.
+	// A group that continues from old disks keeps its history id (incarnation). So its next replica here would take
+	// these files for its own, and overwrite them, unless they are quarantined.
 	setsFilesAside := r.hadFiles && errors.Is(r.failure, ErrRemovalInDoubt)
 	var err error
 	s.env.Background(closureJob{

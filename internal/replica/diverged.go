@@ -21,7 +21,8 @@ import (
 // acknowledging. Only the build that computed the state waits for Refill, since it would most likely diverge again. Any
 // other build refills the replica as soon as it starts.
 
-// divergence is what a replica knows of its diverged state, until it has been refilled.
+// divergence is the state of a replica whose state machine was found to differ from its peers'. It is kept until the
+// replica has fetched a correct state from a peer.
 type divergence struct {
 	*machine.VoidError
 	stage divergenceStage
@@ -61,7 +62,8 @@ func SetStateAside(reason string) Task {
 	}}
 }
 
-// diverge marks the replica as diverged, and ends every request, snapshot and transfer that could expose its state.
+// diverge marks the replica's state as differing from its peers', and ends every request, snapshot and transfer that
+// could expose that state.
 func (r *replica) diverge(reason string) {
 	r.shard.config.Logger.Error("the replica has diverged, and answers nothing until it is refilled", "group", r.group, "reason", reason)
 	r.diverged = &divergence{VoidError: &machine.VoidError{Build: r.shard.config.Build, Reason: reason}}
@@ -108,8 +110,9 @@ func (r *replica) dropOtherSources() {
 	}
 }
 
-// holdsDivergedState reports whether the replica has diverged and still has that state, so that the state machine must
-// be given no work. It starts to replace the snapshot with a void one once no other snapshot is being written.
+// holdsDivergedState reports whether the replica still has a state that was found to differ from its peers', so that
+// the state machine must be given no work. Once no other snapshot is being written, it starts to replace the snapshot
+// with one that holds no state.
 func (r *replica) holdsDivergedState() bool {
 	d := r.diverged
 	if d == nil || d.stage != stillInPlace {
@@ -124,8 +127,8 @@ func (r *replica) holdsDivergedState() bool {
 	return true
 }
 
-// voidSnapshot has the store keep a copy of the replica if there is room, and then replaces its snapshot with a void
-// one. It keeps the log.
+// voidSnapshot has the store keep a copy of a diverged replica if there is room, and then replaces its snapshot with
+// one that holds no state (a void one), so that no build can start from the wrong state. It keeps the log.
 func (r *replica) voidSnapshot(d *divergence, place *background.Place) {
 	contents := d.Snapshot()
 	writer := r.createSnapshot(place, int64(len(contents)))
@@ -167,8 +170,8 @@ func (r *replica) voidSnapshot(d *divergence, place *background.Place) {
 }
 
 // takeRoomForCopy reports whether the store should keep a copy of a diverged replica of the given size, and if so
-// reserves the room. A copy is only evidence, and the refill needs as much room again. So a shard's copies take no more
-// than an eighth of the free space.
+// reserves the room. A copy is only evidence, and fetching the correct state needs as much room again. So an event
+// loop's copies take no more than an eighth of the free space.
 func (s *Shard) takeRoomForCopy(bytes int64) bool {
 	if s.divergedBytes+bytes > s.space.SnapshotBytes/8 {
 		return false
@@ -177,8 +180,9 @@ func (s *Shard) takeRoomForCopy(bytes int64) bool {
 	return true
 }
 
-// noteRestore updates r.diverged after each attempt to restore the state machine from a readable snapshot. A void
-// snapshot marks the replica as diverged, and a successful restore clears the mark.
+// noteRestore updates r.diverged after each attempt to restore the state machine from a readable snapshot. Finding the
+// empty (void) snapshot that replaced a wrong state marks the replica as diverged, and a successful restore clears the
+// mark.
 func (r *replica) noteRestore(fault error) {
 	if d := r.diverged; d != nil && d.stage == stillInPlace {
 		return // The attempt began before the replica was found to have diverged.

@@ -63,8 +63,8 @@ func (r *replica) announceStop() {
 	r.saidStopped = stopped
 }
 
-// announceLead tells Config.OnLeads whether this replica leads with a trusted state, so that the owner may act for the
-// group.
+// announceLead tells Config.OnLeads whether this replica leads with a state that is neither unverified nor diverged, so
+// that the host may act for the group.
 func (r *replica) announceLead() {
 	r.sayLeads(r.leader == r.shard.host.ID && !r.onProbation && r.diverged == nil)
 }
@@ -76,8 +76,8 @@ func (r *replica) sayLeads(leads bool) {
 	r.saidLeads = leads
 }
 
-// AnnounceFailure is for a shard that has stopped because its store has failed. It tells the Config callbacks that each
-// replica has stopped, and has no leader.
+// AnnounceFailure is for an event loop that has stopped because its store has failed. It tells the Config callbacks
+// that each replica has stopped, and has no leader.
 func (s *Shard) AnnounceFailure(cause error) {
 	for _, r := range s.ordered {
 		if on := s.config.OnLeader; on != nil && r.leader != 0 {

@@ -29,7 +29,8 @@ func (s *Shard) syncHasWaited(t raft.Ticks) bool {
 	return len(s.syncing) > 0 && s.host.Elapsed(t, s.syncing[0].sentAt)
 }
 
-// backlogBytes is an amount of entries that may by itself explain a slow sync.
+// backlogBytes is the amount of unsynced entries above which a slow sync may be due to the queue alone, and not to a
+// bad disk.
 const backlogBytes = 256 << 10
 
 // diskQueuesFor reports whether more than backlogBytes are waiting for the disk, and the oldest sync has taken at least

@@ -29,7 +29,7 @@ const (
 	classes
 )
 
-// share scales the target time d of small writes down to that of class c.
+// share scales d, the target latency of small writes under overload, down to that of size class c.
 func (c class) share(d time.Duration) time.Duration {
 	return d * time.Duration(classes-c) / time.Duration(classes)
 }
@@ -50,20 +50,22 @@ type flow struct {
 	replica         *replica
 	class           class
 	window, machine window
-	// pendingBytes counts the flow's writes that have no answer yet.
+	// pendingBytes counts the bytes of this group's writes of this size class that have no answer yet.
 	pendingBytes int
-	// waits means that the last write that was tried found no room in a window. waitsFor is the shared window for which
-	// the flow (one group's writes of one size class) is queued, if any.
+	// waits means that the last write that was tried did not fit a limit on bytes in flight (a window). waitsFor is the
+	// window, shared with other groups, for which these writes are queued, if any.
 	waits    bool
 	waitsFor *sharedWindow
-	// lastTurn is the value of windows.turns when this flow last sent a write.
+	// lastTurn is the value of the event loop's write counter (windows.turns) when this group last sent a write of this
+	// size class. Groups that have sent least recently go first.
 	lastTurn int
-	// overloadedUntil is one election timeout after the flow was last found overloaded: see admission.go.
+	// overloadedUntil is one election timeout after this group's writes of this size class were last found overloaded:
+	// see admission.go.
 	overloadedUntil time.Duration
 }
 
-// flow returns the replica's flow for a size class, which it creates on first use. A replica that is never written to
-// has none.
+// flow returns the admission state of the replica's writes of one size class, which it creates on first use. A replica
+// that is never written to has none.
 func (r *replica) flow(c class) *flow {
 	if r.flows[c] == nil {
 		r.flows[c] = &flow{replica: r, class: c}
@@ -71,11 +73,12 @@ func (r *replica) flow(c class) *flow {
 	return r.flows[c]
 }
 
-// route holds the shared windows, one for each size class, of the writes that go to the leaders on one host. The route
-// with this host's id is for writes into its own logs.
+// route holds the limits on bytes in flight, one for each size class, that all writes to the leaders on one host share.
+// The route with this host's id is for writes into its own logs.
 type route [classes]sharedWindow
 
-// sharedWindow is a window that the flows of several groups take turns to use.
+// sharedWindow is a limit on the bytes in flight that several groups take turns to use, for their writes of one size
+// class.
 type sharedWindow struct {
 	window
 	class class
@@ -84,22 +87,22 @@ type sharedWindow struct {
 	// inTurn is the value of sent after the last write that waited for its turn, and did not overtake the queue.
 	inTurn  int
 	waiting []*flow
-	// turn is the flow (one group's writes of one size class) that has just been taken from waiting, and may send now.
+	// turn identifies the group whose writes have just been taken from waiting, and may be sent now.
 	turn *flow
 }
 
-// windows is a shard's state for admitting writes.
+// windows is an event loop's state for admission control, which limits the bytes of writes in flight.
 type windows struct {
-	// wall is the owner's clock. The protocol's clock falls behind it while rounds are long, which would hide an
-	// overload of the processor.
+	// wall is the real clock. The protocol's clock falls behind it while the event loop's iterations are long, which
+	// would hide an overload of the processor.
 	wall   ticks.Clock
 	routes map[backend.HostID]*route
-	// contended lists the shared windows for which some flow is waiting.
+	// contended lists the shared limits on bytes in flight for which some group's writes are waiting.
 	contended []*sharedWindow
 	// turns counts the writes that were sent.
 	turns int
-	// bursts is how much this round has sent of each class, on all routes together. Its unit is the amount that gets
-	// through in one beat (slow tick).
+	// bursts is how much this iteration of the event loop has sent of each size class, to all hosts together. Its unit
+	// is the amount that gets through in a tenth of an election timeout.
 	bursts [classes]float64
 	// movedAt is when a write of any group last got through.
 	movedAt time.Duration
@@ -116,16 +119,16 @@ func (s *Shard) route(leader backend.HostID) *route {
 	return way
 }
 
-// pace returns the length of one of admission's target times. It shortens them if the request timeout is below
-// raft.RequestTime, since together they must fit within it.
+// pace returns the length of one of the times that admission control allows for a stage of a write. It shortens them if
+// the request timeout is below raft.RequestTime, since together they must fit within it.
 func (s *Shard) pace(t raft.Ticks) time.Duration {
 	return min(s.host.Span(t), s.config.RequestTimeout*time.Duration(t)/time.Duration(raft.RequestTime))
 }
 
-// hasWindow reports whether a shared window has room for another write. If nothing has finished for long, it resets the
-// window, since all that is in flight may belong to groups that are stuck. A window follows only its own groups'
-// commits, and does not see what other leaders send to this host. The disk does, so while the disk has a long queue,
-// only small writes are admitted.
+// hasWindow reports whether a shared limit on bytes in flight (a window) has room for another write. If nothing has
+// finished for long, it resets the window, since all that is in flight may belong to groups that are stuck. A window
+// follows only its own groups' commits, and does not see what other leaders send to this host. The disk does, so while
+// the disk has a long queue, only small writes are admitted.
 func (s *Shard) hasWindow(w *sharedWindow) bool {
 	if s.wall.Elapsed(raft.QuietTime, w.movedAt) {
 		w.finished = w.sent
@@ -133,24 +136,25 @@ func (s *Shard) hasWindow(w *sharedWindow) bool {
 	return w.hasRoom(&s.wall, s.host.Limits.WindowBytes, w.distance) && (w.class == small || !s.diskQueuesFor(raft.Timeout))
 }
 
-// maySend is hasWindow, but also limits a round to the writes that get through in one beat (slow tick). Where the
-// processor is the bottleneck, heartbeats are then still sent in time.
+// maySend is hasWindow, but also limits one iteration of the event loop to the writes that get through in a tenth of an
+// election timeout. Where the processor is the bottleneck, heartbeats are then still sent in time.
 func (s *Shard) maySend(w *sharedWindow) bool { return s.hasWindow(w) && s.bursts[w.class] <= 1 }
 
-// renewBursts runs at the start of each round, and grants each class another beat's worth of writes. One large write
-// can be worth many beats, and that many rounds then pass before the next is sent.
+// renewBursts runs at the start of each iteration of the event loop, and lets each size class send as much again as
+// gets through in a tenth of an election timeout. One large write can use up many such allowances, and that many
+// iterations then pass before the next is sent.
 func (w *windows) renewBursts() {
 	for c, burst := range w.bursts {
 		w.bursts[c] = max(min(burst, float64(raft.Timeout/raft.Beat))-1, 0)
 	}
 }
 
-// wantsRound reports whether some flow (one group's writes of one size class) has room in its window, and waits only
-// for the next round.
+// wantsRound reports whether some held write fits the limits on bytes in flight, and waits only for the event loop's
+// next iteration.
 func (s *Shard) wantsRound() bool { return slices.ContainsFunc(s.contended, s.hasWindow) }
 
-// flight records what a write in flight occupies in its flow's window and in the shared window. It is zero while the
-// write is not in flight.
+// flight records what a write in flight occupies of two limits (windows): its group's own, and the one that groups
+// share. It is zero while the write is not in flight.
 type flight struct {
 	flow             *flow
 	shared           *sharedWindow
@@ -158,7 +162,7 @@ type flight struct {
 	inFlow, inShared place
 }
 
-// takeOff reserves room for a write in its windows, or reports false if the write must wait.
+// takeOff reserves room for a write within the limits on bytes in flight, or reports false if the write must wait.
 func (r *replica) takeOff(p *Proposal) (_ flight, ok bool) {
 	s, f, least := r.shard, r.flow(p.class), r.shard.host.Limits.WindowBytes/len(r.shard.ordered)
 	c := &s.wall
@@ -168,9 +172,9 @@ func (r *replica) takeOff(p *Proposal) (_ flight, ok bool) {
 	}
 	w := &s.route(r.leader)[f.class]
 	w.distance = r.distance
-	// A flow (one group's writes of one size class) with nothing in flight may overtake the queue by a few bytes, since
-	// the other flows may be slow for reasons of their own. A write that has been sent before may overtake too: it has
-	// had its turn, and can no longer be refused.
+	// A group with no write of this size class in flight may overtake the queue by a few bytes, since the other groups
+	// may be slow for reasons of their own. A write that has been sent before may overtake too: it has had its turn,
+	// and can no longer be refused.
 	inTurn := s.maySend(w) && (len(w.waiting) == 0 || w.turn == f)
 	overtakes := f.window.inFlight() == 0 && w.sent+p.bytes <= max(w.inTurn, w.finished)+s.host.Limits.OvertakeBytes
 	if inTurn {
@@ -201,7 +205,7 @@ func (r *replica) aim() time.Duration {
 	return max(r.shard.pace(aim), 2*r.distance)
 }
 
-// timeDistance sends echoes to measure the network time of the replica's writes, at most once per beat.
+// timeDistance pings the replica's peers to measure the network time of its writes, at most once per slow timer tick.
 func (r *replica) timeDistance() {
 	if s := r.shard; r.timedAt != s.host.Beats {
 		r.timedAt = s.host.Beats
@@ -209,9 +213,9 @@ func (r *replica) timeDistance() {
 	}
 }
 
-// queued returns how long it may take to work off all that the shard has in flight. It ignores the first
-// Limits.WindowBytes of each window. A light load measures only a low rate, and would otherwise always seem to queue
-// for a whole round trip.
+// queued returns how long it may take to work off all the writes that the event loop has in flight. It ignores the
+// first Limits.WindowBytes for each host and size class. A light load measures only a low rate, and would otherwise
+// always seem to queue for a whole round trip.
 func (s *Shard) queued() (total time.Duration) {
 	for _, way := range s.routes {
 		for c := range way {
@@ -243,8 +247,8 @@ func (r *replica) onTheirWay() (bytes int) {
 	return max(bytes, r.inFlight())
 }
 
-// land releases a write's room in its windows, if it is in flight. If the write got through, its time updates the
-// windows' sizes.
+// land stops counting a write against the limits on bytes in flight (windows), if it is in flight. If the write got
+// through, its latency updates the sizes of those limits.
 func (r *replica) land(f *flight, gotThrough bool) {
 	switch c := &r.shard.wall; {
 	case f.flow == nil:
@@ -263,8 +267,8 @@ func (r *replica) land(f *flight, gotThrough bool) {
 
 func (f *flow) wait() { f.waits, f.replica.queues = true, true }
 
-// waitFor queues the flow (one group's writes of one size class) for a shared window, ahead of the flows that have sent
-// a write more recently. So a flow does not lose its place when its writes are refused.
+// waitFor queues a group's writes of one size class for a shared limit on bytes in flight, ahead of the groups that
+// have sent a write more recently. So a group does not lose its place when its writes are refused.
 func (f *flow) waitFor(w *sharedWindow) {
 	if f.wait(); f.waitsFor == w {
 		return
@@ -276,8 +280,8 @@ func (f *flow) waitFor(w *sharedWindow) {
 	f.waitsFor, w.waiting = w, slices.Insert(w.waiting, at, f)
 }
 
-// callWaiting gives their turns to the flows that wait for a window, and to the replicas that wait for background work
-// or a permit (a token that limits how many replicas campaign or wake at once).
+// callWaiting lets waiting work go ahead as far as its limits now allow: held writes, background jobs, replicas that
+// want to campaign or wake, and bootstraps.
 func (s *Shard) callWaiting() {
 	for i := 0; i < len(s.contended); {
 		w := s.contended[i]
@@ -307,9 +311,9 @@ type logged struct {
 	committed int
 }
 
-// loggedFlight stands for a short run of one flow's entries that were appended in one round. It has the index and the
-// window positions of the last entry. An entry that was alone in flight is a run by itself, since its time measures an
-// empty queue.
+// loggedFlight stands for a short run of entries of one size class that were appended in one iteration of the event
+// loop. It has the index of the last entry, and that entry's places in the admission windows. An entry that was alone
+// in flight is a run by itself, since its time measures an empty queue.
 type loggedFlight struct {
 	flight
 	index     uint64
@@ -328,9 +332,9 @@ func (r *replica) noteLogged(index uint64, f flight) {
 	l.flights = append(l.flights, loggedFlight{f, index, f.flow.machine.enter(c, 1, 0), r.shard.rounds})
 }
 
-// landLogged releases the windows' room for the entries that have been committed, and for those that have been applied.
-// It is enough that a follower has applied them, so a leader whose own state machine is slow does not hold its group
-// back. That leader falls behind instead, and then transfers its leadership.
+// landLogged stops counting entries against the admission limits once they have been committed, or applied, depending
+// on the limit. It is enough that a follower has applied them, so a leader whose own state machine is slow does not
+// hold its group back. That leader falls behind instead, and then transfers its leadership.
 func (r *replica) landLogged() {
 	l, c := &r.logged, &r.shard.wall
 	if len(l.flights) == 0 {
@@ -352,7 +356,8 @@ func (r *replica) landLogged() {
 	l.flights, l.committed = dropFront(l.flights, n), l.committed-n
 }
 
-// forgetLogged releases the windows' room for all logged entries. It is called when the leadership changes.
+// forgetLogged stops counting all appended entries against the admission limits. It is called when the leadership
+// changes.
 func (r *replica) forgetLogged() {
 	for i := range r.logged.flights {
 		r.land(&r.logged.flights[i].flight, false)

@@ -16,7 +16,7 @@ import (
 
 // forwarding is the state of a forwarded proposal, at the follower or at the leader.
 type forwarding struct {
-	// The follower uses number, seq and flight.
+	// number, seq and flight are used only at the follower that forwards the write.
 	number uint64 // the number of the first attempt, which identifies the proposal in every answer
 	seq    uint64 // the Seq of the request id that this replica gave the proposal, or 0
 	flight flight
@@ -36,15 +36,16 @@ type forwarder struct {
 	// ended, and open[i] says whether request finishedSeq+1+i is still pending.
 	finishedSeq uint64
 	open        []bool
-	// senders has the last attempt number that this leader has accepted from each follower's boot (one start of a
-	// replica), in the term sendersTerm.
+	// senders has the last attempt number that this leader has accepted from each start of a follower, in the term
+	// sendersTerm, so that a duplicated message is ignored.
 	senders     []sender
 	sendersTerm uint64
 	// taken has the forwarded proposals that this leader has accepted, and has yet to answer.
 	taken map[proposalOf]bool
 }
 
-// proposalOf identifies a forwarded proposal by its follower's boot, and its number within that boot.
+// proposalOf identifies a forwarded proposal by the start (boot) of the follower that sent it, and its number since
+// that start.
 type proposalOf struct{ boot, number uint64 }
 
 type leadership struct {
@@ -59,7 +60,8 @@ var outcomes = []error{nil, ErrResultLost, ErrBusy, ErrLevel, ErrTooOld, errAfte
 
 func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.term != 0 }
 
-// forwardToLeader sends a proposal to the leader, unless it must wait for the window or for a request id.
+// forwardToLeader sends a proposal to the leader, unless too many bytes are in flight, or too many of this replica's
+// request ids are still open.
 func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	// The group remembers only so many requests of one client, and of all clients together.
 	if limits := &r.shard.host.Limits; !machine.HasID(p.entry.Data) && len(r.open) >= max(1, min(limits.SessionRecords, limits.Records/8)) {
@@ -104,9 +106,9 @@ func (r *replica) findForwarded(number uint64) (int, bool) {
 	})
 }
 
-// giveID gives a proposal a request id, whose client is this boot (one start of a replica) of the replica. A host's
-// replicas may have the same boot, and when keys move, the ids from two groups may end up in one session table. So the
-// client id also depends on the group.
+// giveID gives a proposal a request id, so that it can be sent again without running twice. The client id comes from
+// the number of the replica's present start (boot). A host's replicas may have the same number, and when keys move, the
+// ids from two groups may end up in one session table. So the client id also depends on the group.
 func (r *replica) giveID(p *Proposal) {
 	r.open = append(r.open, true)
 	p.forward.seq = r.finishedSeq + uint64(len(r.open))

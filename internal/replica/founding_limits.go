@@ -16,12 +16,12 @@ import (
 var ErrTooManyGroups = refusal(fmt.Sprintf("it holds as many replicas as Config.MaxReplicas allows, where each one below protocol level %d counts as %d",
 	raft.LevelSleep.Protocol, sleeplessWeight))
 
-// sleeplessWeight is how many replicas one counts as if its feature level does not let it sleep. Such replicas are
-// limited by the processor time of their heartbeats, and by the 65,536 heartbeats per connection that wire dialect 2
-// remembers. Replicas that can sleep are limited by memory.
+// sleeplessWeight is how many replicas one counts as if its feature level does not let it stop its heartbeats when idle
+// (sleep). Such replicas are limited by the processor time of their heartbeats, and by the 65,536 heartbeats per
+// connection that wire format 2 remembers. Replicas that can sleep are limited by memory.
 const sleeplessWeight = 4
 
-// Capacity counts the replicas of all of a host's shards.
+// Capacity counts the replicas of all of a host's event loops, so that the host can refuse new groups beyond a limit.
 type Capacity struct {
 	// Max, unless 0, is the weighted count beyond which new groups are refused. Bootstraps that run at the same time
 	// may together exceed it.
@@ -29,7 +29,8 @@ type Capacity struct {
 	used atomic.Int64
 }
 
-// weight returns what a replica at some feature level counts for. The zero level stands for no replica.
+// weight returns how much a replica at some feature level counts against the host's limit on replicas. The zero level
+// stands for no replica.
 func weight(level backend.Level) int64 {
 	switch {
 	case level == backend.Level{}:
@@ -52,8 +53,8 @@ func (c *Capacity) hasRoomAt(level backend.Level) bool {
 
 // foundings limits how many bootstraps a shard runs at a time, however many calls of Create are made at once.
 type foundings struct {
-	// unasked lists the bootstraps that wait to send their first questions, and asking those that have sent them. Both
-	// may still list proposers that have ended.
+	// unasked lists the bootstraps that wait to ask the other hosts whether their groups are new, and asking those that
+	// have asked. Both may still list bootstraps that have ended.
 	unasked, asking []*proposer
 	// open counts the bootstraps that have begun within the present election timeout, less those that have ended since.
 	open int
@@ -70,8 +71,8 @@ func (s *Shard) beginFoundings() {
 	}
 }
 
-// tickFoundings runs on each beat, and lets the bootstraps take turns at repeating questions that may have been lost.
-// Once in each election timeout it resets the count of open bootstraps, since they may be stuck.
+// tickFoundings runs on each slow timer tick, and lets the bootstraps take turns at repeating questions that may have
+// been lost. Once in each election timeout it resets the count of open bootstraps, since they may be stuck.
 func (s *Shard) tickFoundings(eachTimeout bool) {
 	f := &s.foundings
 	if eachTimeout {

@@ -17,8 +17,8 @@ type Intake struct {
 	bytes     int // the total size of proposals
 }
 
-// Take must be called in each round, with the requests that have arrived. peerBatch means that entries from a peer have
-// arrived too. It returns the time on the batcher's clock by which it must be called again.
+// Take must be called in each iteration of the event loop, with the requests that have arrived. peerBatch means that
+// entries from a peer have arrived too. It returns the time on the batcher's clock by which it must be called again.
 func (in *Intake) Take(proposals []*Proposal, reads []Read, peerBatch bool) (againAt time.Duration) {
 	in.proposals, in.reads = append(in.proposals, proposals...), append(in.reads, reads...)
 	in.Batcher.Arrived(len(proposals) + len(reads))

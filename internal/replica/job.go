@@ -8,8 +8,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// enter asks the scheduler for a place to run background work. If none is free it returns nil, and the replica is
-// advanced again when there is one.
+// enter asks the scheduler for a slot in which to run background work. If none is free it returns nil, and the event
+// loop processes the replica again when there is one.
 func (r *replica) enter(kind background.Kind, urgent bool) *background.Place {
 	return r.shard.scheduler.Enter(&r.client, kind, background.UrgentIf(urgent))
 }

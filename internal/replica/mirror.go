@@ -6,13 +6,14 @@ const (
 	// replayingEntries is how many entries may be unapplied before the size of the applied entries stops being a good
 	// measure of the log's length.
 	replayingEntries = 1024
-	// earlyParts halves the length at which a log counts as long ahead of a migration to another backend, since the log
-	// keeps growing until the mirror asks for it.
+	// earlyParts sets when a log is compacted ahead of a migration to another backend: once it exceeds 1/earlyParts of
+	// the snapshot's size. That is half the threshold of the migration itself, since the log keeps growing until it is
+	// copied.
 	earlyParts = 2 * store.LogWorthCopying
 )
 
-// compactForMirror runs on each beat (slow tick). It shortens the logs that a new mirror, which is the store's second
-// backend, is waiting to copy.
+// compactForMirror runs on each slow timer tick. During a migration, it shortens the logs that the store is waiting to
+// copy to the new backend (the mirror).
 func (s *Shard) compactForMirror() {
 	for _, g := range s.store.WantsCompacted() {
 		if r := s.replicas[g]; r != nil && (!r.alive() || r.compactForMirror()) {
@@ -53,13 +54,15 @@ func (r *replica) logExceeds(parts int64) bool {
 	return r.logBytes-r.bytesAtSnapshot > max(r.node.Snapshot().Size/parts, r.shard.host.Limits.MinKeepBytes)
 }
 
-// mayCompactEarly reports whether a new mirror would ask for a snapshot, and there is room for that.
+// mayCompactEarly reports whether the log is so long that a migration to another backend would first ask for a
+// snapshot, and the disk has room for one.
 func (r *replica) mayCompactEarly() bool {
 	return r.alive() && r.logExceeds(earlyParts) && r.snapshotFits()
 }
 
-// SnapshotLongLogs starts, ahead of a migration, the snapshots that a new mirror would ask for, as far as the disk has
-// room. They are ordinary snapshots, so the usual amount of log is still kept for followers.
+// SnapshotLongLogs starts, ahead of a migration to another backend, the snapshots that would shorten the logs to be
+// copied, as far as the disk has room. They are ordinary snapshots, so the usual amount of log is still kept for
+// followers.
 func (s *Shard) SnapshotLongLogs() {
 	for _, r := range s.ordered {
 		if r.mayCompactEarly() {

@@ -7,7 +7,7 @@ import (
 )
 
 // A replica takes a snapshot by itself when its log has grown long enough (compaction.go). Code that needs a snapshot
-// at another time, or a full one instead of a thin one, calls requestSnapshot.
+// at another time, or needs it to include the state that the application keeps in its own files, calls requestSnapshot.
 
 // need is a request for a snapshot.
 type need struct {
@@ -30,14 +30,14 @@ type need struct {
 type needs struct {
 	// asked combines the requests that have an index.
 	asked need
-	// fullUntil is when the last request for a full snapshot lapses.
+	// fullUntil is when the last request for a snapshot that includes the application's state lapses.
 	fullUntil time.Duration
 }
 
 // requestSnapshot adds a request to the earlier ones. One snapshot then meets them all.
 func (r *replica) requestSnapshot(n need) {
-	// A blank replica ignores a request for a full snapshot, since its first snapshot must not be replaced before every
-	// initial member has it.
+	// A replica without any entry ignores a request for a full snapshot, since the group's first snapshot must not be
+	// replaced before every initial member has it.
 	if n.full && !r.node.Blank() {
 		r.fullUntil = r.shard.host.In(raft.Memory)
 	}

@@ -12,7 +12,8 @@ import (
 
 var errOldDisk = errors.New("the host's store has turned out to be an old copy")
 
-// noteCatchUp tells the store when the replica first catches up in this run.
+// noteCatchUp tells the store when the replica first catches up with a current leader after a start. A later report
+// that the disk was an old copy then need not exclude the replica from quorums.
 func (r *replica) noteCatchUp() {
 	if !r.hasCaughtUp && r.node.HasCaughtUp() {
 		r.hasCaughtUp = true
@@ -20,8 +21,9 @@ func (r *replica) noteCatchUp() {
 	}
 }
 
-// MakeStale is called when other hosts' notes show that this store is an old copy. It makes every replica stale that
-// has not caught up since the copy was made, and calls saved once that is durable.
+// MakeStale is called when other hosts' notes of this store's progress show that it is an old copy. Every replica that
+// has not caught up since the copy was made then stops counting in quorums (becomes stale). It calls saved once that is
+// durable.
 func (s *Shard) MakeStale(notes []runs.Point, saved func()) {
 	s.host.Accepted = s.store.Accepted() // This round may have begun before the store lost its acceptance.
 	for _, r := range s.ordered {
@@ -57,12 +59,13 @@ func (s *Shard) AddMembers(hosts map[backend.HostID]bool) {
 	}
 }
 
-// HasUnproven reports whether some replica is unproven.
+// HasUnproven reports whether some replica's disk might be an old copy, as after a reboot.
 func (s *Shard) HasUnproven() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.Standing() == backend.Unproven })
 }
 
-// AwaitsAnswers reports whether some replica that has no leader withholds its vote until more hosts have answered.
+// AwaitsAnswers reports whether some replica that has no leader withholds its vote until more hosts have said whether
+// this store is an old copy.
 func (s *Shard) AwaitsAnswers() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.Leader() == 0 && r.node.AwaitsAnswers() })
 }
@@ -85,8 +88,8 @@ func AnswersTo(q *runs.Inquiry) raft.Answers {
 	return raft.Answers{Unanswered: q.Unanswered(), MeetsFences: q.MeetsFences(), LacksKeepers: q.LacksKeepers(), FewHosts: q.HasFewHosts()}
 }
 
-// AnnounceAddresses passes every member's address to [Config.OnAddress] now, for an owner that cannot wait for the
-// first round to do so.
+// AnnounceAddresses passes every member's address to [Config.OnAddress] now, for a caller that cannot wait for the
+// event loop's first iteration to do so.
 func (s *Shard) AnnounceAddresses() {
 	for _, r := range s.ordered {
 		s.announceAddresses(r.node.Members())

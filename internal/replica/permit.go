@@ -12,8 +12,9 @@ import (
 // holds a permit, and the others wait in a queue, where they cost nothing. A permit is given back when the work is
 // done, so new requests are sent only as fast as the earlier ones are answered. See journal/design/permits.md.
 
-// line identifies a queue for permits. Each queue has Limits.Permits permits of its own, so that none holds up another.
-// The exception is lineLater, which gets only the permits that lineFirst leaves unused.
+// line identifies a queue of replicas that wait for a permit, which allows one to campaign, transfer its leadership or
+// be woken. Each queue has Limits.Permits permits of its own, so that none holds up another. The exception is
+// lineLater, which gets only the permits that lineFirst leaves unused.
 type line uint8
 
 const (
@@ -26,24 +27,27 @@ const (
 	lines
 )
 
-// permits holds a shard's queues for permits, and how many permits of each are in use.
+// permits limits how many of an event loop's replicas campaign or wake at once. It holds the queues of waiting
+// replicas, and how many permits of each queue are in use.
 type permits struct {
 	waiting [lines][]*replica
 	held    [lines]int
 	askers  map[backend.HostID]asker
 }
 
-// permitHolder is a replica's state in the permit queues.
+// permitHolder is a replica's state in the queues for permission (a permit) to campaign, transfer its leadership or be
+// woken.
 type permitHolder struct {
-	// permit is the queue whose permit the replica holds, or noLine. permittedAt is when it got that permit.
+	// permit is the queue that has given the replica permission to campaign, transfer its leadership or wake, or
+	// noLine. permittedAt is when it got that permission.
 	permit      line
 	permittedAt time.Duration
-	// ledThen means that the replica led when it got that permit, which is therefore for a transfer.
+	// ledThen means that the replica led when it got its permit, which is therefore for a leadership transfer.
 	ledThen bool
-	// inLine says which queues the replica is in. It may no longer need a permit (a token that limits how many replicas
-	// campaign or wake at once) when its turn comes.
+	// inLine says which queues the replica waits in for permission to campaign or wake. It may no longer need that when
+	// its turn comes.
 	inLine [lines]bool
-	// searchedInVain means that the replica's last permit expired before it had found a leader.
+	// searchedInVain means that the replica's last permission to campaign expired before it had found a leader.
 	searchedInVain bool
 }
 
@@ -54,8 +58,7 @@ func (r *replica) joinLine(l line) {
 	}
 }
 
-// campaignLine returns the queue in which the replica waits for a permit (a token that limits how many replicas
-// campaign or wake at once) to campaign, or to transfer its leadership.
+// campaignLine returns the queue in which the replica waits for permission to campaign, or to transfer its leadership.
 func (r *replica) campaignLine() line {
 	switch {
 	case r.inUse():
@@ -68,7 +71,8 @@ func (r *replica) campaignLine() line {
 	return lineLater
 }
 
-// managePermit runs at the end of each advance. It queues the replica for a permit, or gives its permit back.
+// managePermit runs each time the event loop has processed the replica. It queues the replica for permission (a permit)
+// to campaign or transfer its leadership, or gives its permit back.
 //
 // An idle group keeps the permit until its members have caught up, or sleep, so that the permits pace that work too. So
 // does a busy group while other busy groups wait. If clients send requests to every group, all would otherwise be awake
@@ -84,8 +88,8 @@ func (r *replica) managePermit() {
 	}
 }
 
-// isThrough reports whether a replica that has a leader has done the work that its permit (a token that limits how many
-// replicas campaign or wake at once) was for.
+// isThrough reports whether a replica that has a leader has finished the work that follows an election, a leadership
+// transfer or a wake-up, so that another replica may have its turn.
 func (r *replica) isThrough() bool {
 	if r.inUse() {
 		gaveWay := r.ledThen && !r.node.Leads() // It must not wait for its own state machine, which may be why it went.
@@ -94,8 +98,8 @@ func (r *replica) isThrough() bool {
 	return r.node.Asleep() || !r.maySleep() && r.node.CaughtUp()
 }
 
-// expirePermit runs on each beat (slow tick), and takes back a permit that has been held for too long. So groups that
-// make no progress, for example for lack of a quorum, do not hold up the others.
+// expirePermit runs on each slow timer tick, and takes back a permission to campaign or wake that has been held for too
+// long. So groups that make no progress, for example for lack of a quorum, do not hold up the others.
 func (r *replica) expirePermit() {
 	if r.permit == noLine {
 		return
@@ -122,7 +126,8 @@ func (r *replica) returnPermit() {
 	}
 }
 
-// pool returns the queue from whose permits l is served.
+// pool returns the queue whose allowance of permits serves l. Each queue has its own, except that lineLater shares that
+// of lineFirst.
 func (l line) pool() line {
 	if l == lineLater {
 		return lineFirst
@@ -137,8 +142,8 @@ func (r *replica) takePermit(l line) {
 	r.shard.permits.held[r.permit]++
 }
 
-// askPermit gives a replica a permit (a token that limits how many replicas campaign or wake at once) if one is free,
-// and nobody waits for it.
+// askPermit lets a replica campaign or transfer its leadership at once, if the limit on replicas doing so allows, and
+// no other is waiting.
 func (s *Shard) askPermit(group backend.GroupID) bool {
 	r := s.replicas[group]
 	l := r.campaignLine()
@@ -149,7 +154,8 @@ func (s *Shard) askPermit(group backend.GroupID) bool {
 	return free
 }
 
-// grantPermits gives the free permits to the replicas that have waited longest.
+// grantPermits lets the replicas that have waited longest campaign, transfer their leadership or wake, as far as the
+// limits allow.
 func (s *Shard) grantPermits() {
 	for l := lineBusy; l < lines; l++ {
 		for waiting := &s.permits.waiting[l]; len(*waiting) > 0 && s.hasPermit(l); {
@@ -164,13 +170,14 @@ func (s *Shard) grantPermits() {
 	}
 }
 
-// A host of an earlier build has no permits. It campaigns for all of its groups at once, wins more than it can then
-// lead, loses them, and begins again. So a shard ignores most pre-votes of a peer that asks far more often than permits
-// would allow, and elects leaders without that peer.
+// A host of an earlier build does not limit how many of its replicas campaign at a time. It campaigns for all of its
+// groups at once, wins more than it can then lead, loses them, and begins again. So an event loop ignores most
+// pre-votes of a peer that asks far more often than the limit would allow, and elects leaders without that peer.
 
 // asker counts one peer's pre-votes.
 type asker struct {
-	// total is how many pre-votes the peer has sent, and recent how many of them came in the beat numbered beat.
+	// total is how many pre-votes the peer has sent, and recent how many of them came during the slow timer tick
+	// numbered beat.
 	total, recent int
 	beat          uint64
 	floodsUntil   time.Duration

@@ -14,7 +14,8 @@ import (
 // It may still win an election, since it may have the only log that can. It then holds all requests, and transfers its leadership at once.
 // If no trusted replica can take over, the group waits for one: see journal/limits/impossible-to-serve-without-a-trusted-state.md.
 
-// BeginProbation puts the replicas of some kinds on probation (with a state that is not yet verified).
+// BeginProbation marks the replicas of some kinds of state machine as not trusted yet. They go on voting and applying,
+// but avoid leading, and answer nothing from their own state.
 func (s *Shard) BeginProbation(kinds []string) {
 	s.config.Probation = kinds
 	for _, r := range s.ordered {
@@ -24,7 +25,7 @@ func (s *Shard) BeginProbation(kinds []string) {
 	}
 }
 
-// EndProbation lets all of the shard's replicas lead and answer.
+// EndProbation marks the states of all of the event loop's replicas as trusted again, so that they may lead and answer.
 func (s *Shard) EndProbation() {
 	s.config.Probation = nil
 	for _, r := range s.ordered {
@@ -35,7 +36,8 @@ func (s *Shard) EndProbation() {
 	}
 }
 
-// SetProbation puts one replica on probation whatever its kind, or ends that.
+// SetProbation marks one replica's state as not trusted yet, whatever its kind, or ends that. Such a replica votes, but
+// avoids leading, and answers nothing from its own state.
 func SetProbation(on bool) Task {
 	return Task{needsNoMachine: true, step: func(r *replica, _ bool) (raft.Progress, error) {
 		groups := slices.DeleteFunc(slices.Clone(r.shard.config.ProbationGroups), func(g backend.GroupID) bool { return g == r.group })
@@ -50,30 +52,31 @@ func SetProbation(on bool) Task {
 	}}
 }
 
-// judgeProbation updates whether the replica is on probation (with a state that is not yet verified). A group's only
-// member never is, since the group has no other state to trust.
+// judgeProbation updates whether the replica's state counts as not trusted yet (on probation). A group's only member is
+// always trusted, since the group has no other state.
 func (r *replica) judgeProbation() {
 	c := &r.shard.config
 	r.onProbation = (slices.Contains(c.Probation, r.kind) || slices.Contains(c.ProbationGroups, r.group)) && len(r.node.Members()) != 1
 	r.node.SetProbation(r.onProbation)
 }
 
-// withholds reports whether probation keeps the replica from giving out anything that its state machine has computed. A
-// leader that is the only voter still serves, as an only member does, so that adding a learner does not stop its group.
+// withholds reports whether the replica must give out nothing that its state machine has computed, because its build is
+// not trusted yet. A leader that is the only voter still serves, as an only member does, so that adding a learner does
+// not stop its group.
 func (r *replica) withholds() bool {
 	return r.onProbation && (!r.node.Leads() || r.node.HasOtherVoters())
 }
 
-// seeksSuccessor reports whether the replica leads but holds its requests because of probation. It must then try on
-// every tick to transfer its leadership.
+// seeksSuccessor reports whether the replica leads, but holds its requests because its state is not trusted yet. It
+// must then try on every tick to transfer its leadership.
 func (r *replica) seeksSuccessor() bool { return r.withholds() && r.node.Leads() }
 
 // sharesSnapshots reports whether peers may be given this replica's snapshots.
 func (r *replica) sharesSnapshots() bool { return !r.withholds() && r.diverged == nil }
 
-// sharesFirstSnapshot reports whether a blob is the group's first snapshot, which even a replica on probation gives
-// out. No command has run in it, and the other initial members can get it nowhere else, so the bootstrap would
-// otherwise never finish.
+// sharesFirstSnapshot reports whether a blob is the group's first snapshot, which a replica gives out even while its
+// state is not trusted. No command has run in it, and the other initial members can get it nowhere else, so the
+// bootstrap would otherwise never finish.
 func (r *replica) sharesFirstSnapshot(blob uint64) bool {
 	return r.diverged == nil && r.node.HasFirstSnapshot() && r.node.Snapshot().Blob == blob
 }

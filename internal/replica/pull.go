@@ -33,7 +33,8 @@ var errWrongSum = errors.New("the pulled snapshot does not match its checksum")
 // ChunkCounts counts, for each peer, the chunks that it has delivered to this host.
 type ChunkCounts struct {
 	PeerCounts
-	// ahead counts the chunks in the windows of the pulls from each peer, beyond the first of each window.
+	// ahead counts, for each peer, the chunks that snapshot transfers have requested from it beyond the first of each
+	// transfer. The transfers share a limit on that number.
 	ahead PeerCounts
 }
 
@@ -43,7 +44,7 @@ type pull struct {
 	header backend.Snapshot // the header as the sender has it
 	writer *store.SnapshotWriter
 	place  *background.Place
-	// inflow is nil unless the snapshot is a stream.
+	// inflow is nil unless the snapshot is streamed straight into the state machine, without being stored.
 	inflow *inflow
 	// next is the number of the next chunk to write. asked has the chunks from there on that have been requested.
 	next  uint64
@@ -51,7 +52,7 @@ type pull struct {
 	// window bounds the length of asked. quickest is the least time that a chunk has taken to arrive.
 	window   int
 	quickest time.Duration
-	// ahead is this pull's part of ChunkCounts.ahead.
+	// ahead is how many chunks this transfer may request beyond its first. It is included in ChunkCounts.ahead.
 	ahead   int
 	writing bool
 	// endHurry is set while a quorum waits for the chunk that is being written, so that the store's bandwidth budget is
@@ -59,7 +60,8 @@ type pull struct {
 	endHurry func()
 	// repairs is set if the snapshot is to replace damage, and not to catch up.
 	repairs bool
-	// requests counts the requests for chunks, so that an empty answer to an inquiry can say which request it followed.
+	// requests numbers the requests for chunks, so that a reply which says that a chunk is not coming can name the
+	// request that it means.
 	requests uint64
 
 	// askedAt is when a request was last sent, and movedAt when a chunk last arrived or was written. offeredAt is when

@@ -23,12 +23,13 @@ const (
 	turnFactor = 4
 	// knownQueries bounds the queries with large results that a replica remembers.
 	knownQueries = 4096
-	// queuedBeats bounds the queue of costly reads on an overloaded replica, to as many as it answers in this number of
-	// beats.
+	// queuedBeats bounds the queue of costly reads on an overloaded replica, to as many as it answers in this many
+	// tenths of an election timeout.
 	queuedBeats = 3
 )
 
-// readTurn records whether a read is costly, and since when it has queued.
+// readTurn records whether a read is costly, which means that it has had to queue or is expected to have a large
+// result, and since when it has queued.
 type readTurn struct {
 	costly bool
 	// large means that the read's result was large. The job that answers the read sets it.
@@ -37,7 +38,8 @@ type readTurn struct {
 	queuedAt time.Duration
 }
 
-// costlyReads is a replica's state for pacing costly reads. The replica has one only while such reads keep coming.
+// costlyReads is a replica's state for pacing reads that are slow or have large results. The replica has one only while
+// such reads keep coming.
 type costlyReads struct {
 	// large has the checksums of the queries whose last result was large.
 	large map[uint32]bool

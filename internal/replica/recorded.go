@@ -20,17 +20,17 @@ import (
 // So a recovery that is not on record does not count yet. Its survivor tells no replica of it, and gives way if the
 // incarnation that it was to replace goes on.
 
-// Recoveries lists, for each group that was recovered by force, the incarnations that its recoveries have created,
-// oldest first. The last one is current. It is also the highest, unless version 0.0.4 made it, whose epochs are partly
-// random.
+// Recoveries lists, for each group that was recovered by force, the ids of the histories (incarnations) that its
+// recoveries have created, oldest first. The last one is current. It is also the highest, unless version 0.0.4 made it,
+// which chose the ids' high parts (epochs) partly at random.
 type Recoveries map[backend.GroupID][]backend.Incarnation
 
-// GaveUp reports whether one of a group's recoveries has superseded the incarnation old.
+// GaveUp reports whether a forced recovery of a group has superseded its history (incarnation) old.
 func (rs Recoveries) GaveUp(group backend.GroupID, old backend.Incarnation) bool {
 	return old != rs.Last(group) && slices.ContainsFunc(rs[group], func(i backend.Incarnation) bool { return i == old || i.Replaces(old) && !rs.IsStruck(i) })
 }
 
-// Last returns the incarnation of a group's last recovery, or 0.
+// Last returns the history id (incarnation) that a group's last forced recovery created, or 0.
 func (rs Recoveries) Last(group backend.GroupID) backend.Incarnation {
 	for _, made := range slices.Backward(rs[group]) {
 		if !rs.IsStruck(made) {
@@ -40,25 +40,26 @@ func (rs Recoveries) Last(group backend.GroupID) backend.Incarnation {
 	return 0
 }
 
-// A false entry in the record could name the highest possible epoch, and so leave none for a later recovery. So an
-// incarnation whose epoch is at least firstStrikableEpoch, which no clock produces, can be struck out. It then counts
-// as superseded itself, and supersedes no other. The mark that strikes it out is listed under the group id 0.
+// The epoch is the part of a history id (incarnation) that orders forced recoveries. A false entry in the record could
+// name the highest possible epoch, and so leave none for a later recovery. So an incarnation whose epoch is at least
+// firstStrikableEpoch, which no clock produces, can be cancelled (struck out). It then counts as superseded itself, and
+// supersedes no other. The mark that strikes it out is listed under the group id 0.
 const firstStrikableEpoch = 0xf800_0000
 
-// StrikeOf returns the mark that strikes an incarnation out of a Recoveries record. ok is false if its epoch is too low
-// to be struck out.
+// StrikeOf returns the mark that cancels a falsely recorded forced recovery, i, in a Recoveries record. ok is false if
+// its epoch is below firstStrikableEpoch, and so may be genuine.
 func StrikeOf(i backend.Incarnation) (mark backend.Incarnation, ok bool) {
 	return i ^ math.MaxUint32, i.Epoch() >= firstStrikableEpoch
 }
 
-// IsStruck reports whether an incarnation has been struck out.
+// IsStruck reports whether the record has a mark that cancels the forced recovery i as a false entry.
 func (rs Recoveries) IsStruck(i backend.Incarnation) bool {
 	mark, ok := StrikeOf(i)
 	return ok && slices.Contains(rs[0], mark)
 }
 
-// Replaces reports whether incarnation a replaces b, as [backend.Incarnation.Replaces] does, except that one which the
-// record has superseded never replaces one that it has not.
+// Replaces reports whether a group's history (incarnation) a supersedes b, as [backend.Incarnation.Replaces] does,
+// except that a history which the record has superseded never replaces one that it has not.
 func (rs Recoveries) Replaces(group backend.GroupID, a, b backend.Incarnation) bool {
 	if gaveUpB := rs.GaveUp(group, b); gaveUpB != rs.GaveUp(group, a) {
 		return gaveUpB && uint32(a) == uint32(b)
@@ -96,9 +97,9 @@ var (
 
 var errAbandoned = errors.New("the group has gone on without this replica's recovery, which is on no record, so the replica is being set aside")
 
-// SetRecoveries adds to the shard's record of forced recoveries. It stops the replicas of superseded incarnations, and
-// this host follows none of their leaders. A stale replica without a leader counts in no quorum, so it need not stop.
-// It may be a backup, from which the group can be recovered once more.
+// SetRecoveries adds to the event loop's record of forced recoveries. It stops the replicas of the histories that they
+// have superseded, and this host follows none of their leaders. A replica on a disk known to be old (stale) that has no
+// leader counts in no quorum, so it need not stop. It may be a backup, from which the group can be recovered once more.
 func (s *Shard) SetRecoveries(rs Recoveries) {
 	s.recoveries, _ = s.recoveries.Merge(rs)
 	for _, r := range s.ordered {
@@ -128,9 +129,9 @@ func (r *replica) recoveryPhase() status.RecoveryPhase {
 	return ""
 }
 
-// resumeGivenUp lets a superseded replica run again, so that the group can be recovered from it as incarnation next.
-// The replica is stale from then on, like a backup of itself, so its old incarnation gains no vote. Its state machine
-// is opened afresh, since a stopped replica ignores what its last jobs have done.
+// resumeGivenUp lets a replica that a forced recovery has superseded run again, so that the group can be recovered from
+// it as the history next. From then on it counts in no quorum, like a backup of itself, so its old history gains no
+// vote. Its state machine is opened afresh, since a stopped replica ignores what its last jobs have done.
 func (r *replica) resumeGivenUp(next backend.Incarnation) {
 	isNew := r.mayRecoverAs(next) && next != r.shard.recoveries.Last(r.group)
 	if r.recoveryPhase() != status.GivenUp || !isNew || r.settingAside || r.running > 0 || !r.node.ResumeStale(r.shard.nextBoot(r.group)+1) {
@@ -144,10 +145,10 @@ func (r *replica) resumeGivenUp(next backend.Incarnation) {
 	r.found = false // the state machine's files were made from this very store
 }
 
-// checkRecord runs before every step of a recovered replica, and refuses its waiting requests if the recovery is not on
-// record. A survivor counts as stale until its new ticket (a replica's proof that its store is the member's) is synced,
-// so it may have admitted requests meanwhile without the record stopping it. It leads only after that sync, and no
-// request may still be waiting when it does.
+// checkRecord runs before every step of a replica whose group was recovered by force, and refuses its waiting requests
+// if the fleet has not recorded that recovery. The recovery's survivor counts as stale, which exempts it from the
+// check, until its new state is synced. So it may have admitted requests meanwhile. It leads only after that sync, and
+// no request may still be waiting when it does.
 func (r *replica) checkRecord() {
 	if r.node.Incarnation().Epoch() == 0 || !r.alive() {
 		return
@@ -158,21 +159,22 @@ func (r *replica) checkRecord() {
 	}
 }
 
-// unrecorded reports whether this replica is the survivor of a forced recovery, and must not serve until that recovery
-// is on record.
+// unrecorded reports whether this replica is the survivor of a forced recovery, and must not serve until SetRecoveries
+// has reported that the fleet has recorded that recovery.
 func (r *replica) unrecorded() bool { return r.offRecord() && r.node.Standing() != backend.Stale }
 
-// offRecord is like unrecorded, but also holds for a stale replica, such as a backup of the survivor. An incarnation
-// with several voters has been recorded, since no voter can be added before that. This host may just not have heard of
-// the record yet.
+// offRecord reports whether this replica belongs to a forced recovery that the fleet has not recorded. Unlike
+// unrecorded, it also holds for a replica on a disk known to be old, such as a backup of the survivor. A recovered
+// group with several voters has been recorded, since no voter can be added before that. This host may just not have
+// heard of the record yet.
 func (r *replica) offRecord() bool {
 	ours := r.node.Incarnation()
 	return r.shard.config.AwaitsRecord && ours.Epoch() != 0 && ours != r.shard.recoveries.Last(r.group) && !r.node.HasOtherVoters()
 }
 
-// mayBeRivalOf reports whether this replica's recovery is on record, and the higher incarnation is not known to be the
-// current one. The two recoveries may have been made independently, which only the record's owner can tell. So the
-// replica stops, but is not quarantined until the record names the other.
+// mayBeRivalOf reports whether this replica's forced recovery is on record, and the recovery with the higher id is not
+// known to be the current one. The two may have been made independently, which only the keeper of the record can tell.
+// So the replica stops, but is not quarantined until the record names the other.
 func (r *replica) mayBeRivalOf(higher backend.Incarnation) bool {
 	record := r.shard.recoveries
 	return r.shard.config.AwaitsRecord && slices.Contains(record[r.group], r.node.Incarnation()) && higher != record.Last(r.group)
@@ -183,9 +185,10 @@ func (r *replica) mayBeRivalOf(higher backend.Incarnation) bool {
 // such a replica takes no snapshot of its own accord.
 func (r *replica) provisional() bool { return r.offRecord() && r.node.HoldsOnlyOrigin() }
 
-// yieldTo handles a message from an earlier incarnation, at a provisional replica. It sends no reply, since that would
-// stop the sender. If the sender is a leader that has all of this replica's committed writes, the replica is
-// quarantined to make room for it. Any sender is listed as a stranger, for whoever would finish the recovery.
+// yieldTo handles a message from the group's earlier history, at the survivor of a forced recovery that is not on
+// record and has acknowledged no write. It sends no reply, since that would stop the sender. If the sender is a leader
+// that has all of this replica's committed writes, the replica is quarantined to make room for it. Any sender is listed
+// in the replica's status, for whoever would finish the recovery.
 func (r *replica) yieldTo(m *raft.Message) {
 	if m.Term == 0 || r.shard.recoveries.GaveUp(r.group, m.Incarnation) { // A message without a term comes from a tombstone.
 		return

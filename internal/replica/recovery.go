@@ -12,21 +12,21 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A forced recovery can lose acknowledged writes, so it first makes sure that the group cannot go on
-// by itself. The new incarnation then begins with a snapshot of this replica's state, and no
-// log. So every later member gets that very state, wherever it came from.
+// A forced recovery can lose acknowledged writes, so it first makes sure that the group cannot go on by itself. The
+// group's new history (incarnation) then begins with a snapshot of this replica's state, and no log. So every later
+// member gets that very state, wherever it came from.
 
 var errRecovering = errors.New("the group is being recovered from this replica")
 
-// recovery is a replica's state during a forced recovery. It is kept from the first probe until the new incarnation
-// begins.
+// recovery is a replica's state during a forced recovery. It is kept from the first probe of the other members until
+// the group's new history begins.
 type recovery struct {
 	// random is the number that identifies this recovery's probes.
 	random uint64
-	// next is the new incarnation.
+	// next is the id (incarnation) of the history that the recovery is to begin.
 	next backend.Incarnation
-	// departed are the members that the owner knows to have left the group since. Replies from their tombstones are
-	// ignored.
+	// departed are the members that the caller knows to have left the group since this replica's log ended. Replies
+	// from their tombstones are ignored.
 	departed []backend.HostID
 	// voters says, for each host that has answered, whether it may vote.
 	voters map[backend.HostID]bool
@@ -38,14 +38,14 @@ type recovery struct {
 	// when the probes began.
 	leader                       backend.HostID
 	startedAt, leaderAt, probeAt time.Duration
-	// firstTentative is the index after the last entry that was known to be committed when the replica withdrew from
-	// its incarnation.
+	// firstTentative is the first index that was not known to be committed when the replica stopped taking part in its
+	// group. The recovery applies the entries from there on too, but may yet be interrupted.
 	firstTentative uint64
 }
 
-// Recover makes this replica the only member of a new incarnation, which replaces every incarnation that it knows of.
-// It refuses if a majority of the voters answers and may vote, or if a replica with a newer log answers. It also needs
-// a whole election timeout in which nobody knows of a leader.
+// Recover recovers a group by force. It makes this replica the only member of a new history (incarnation), which
+// replaces every history that it knows of. It refuses if a majority of the voters answers and may vote, or if a replica
+// with a newer log answers. It also needs a whole election timeout in which nobody knows of a leader.
 func Recover(random uint64, clock time.Time) Task {
 	return recoverTask(random, nil, func(r *replica) backend.Incarnation {
 		latest, members := r.node.Incarnation(), r.node.Members()
@@ -59,8 +59,8 @@ func Recover(random uint64, clock time.Time) Task {
 	})
 }
 
-// RecoverAs is Recover for an owner that has chosen the new incarnation, and knows which of this replica's members have
-// left the group. It also works on a replica that an earlier recovery has superseded.
+// RecoverAs is Recover for a caller that has chosen the id of the new history, and knows which of this replica's
+// members have left the group. It also works on a replica that an earlier recovery has superseded.
 func RecoverAs(random uint64, next backend.Incarnation, departed ...backend.HostID) Task {
 	task := recoverTask(random, slices.Clone(departed), func(*replica) backend.Incarnation { return next })
 	task.recoversAs = next
@@ -164,10 +164,10 @@ func (r *replica) onProbeReply(m *raft.Message) {
 	}
 }
 
-// mayWithdraw reports whether the replica is ready to leave its incarnation. The state machine must have applied all
-// that is known to be committed. Any later entry makes its files unusable if the recovery is interrupted, so the store
-// must first have a full snapshot from which to rebuild them. That holds even for a kind without Sync, whose snapshot
-// an earlier build may have left thin.
+// mayWithdraw reports whether the replica is ready to stop taking part in its group, and be recovered by force. The
+// state machine must have applied all that is known to be committed. Any later entry makes its files unusable if the
+// recovery is interrupted, so the store must first have a full snapshot from which to rebuild them. That holds even for
+// a state machine without Sync, since an earlier build may have left a snapshot that omits its state.
 func (r *replica) mayWithdraw() bool {
 	if r.node.WasApplied(r.kept.Position); r.busy || r.applied < r.node.Commit() {
 		return false
@@ -193,8 +193,8 @@ func (r *replica) filesBeyondLog() backend.Position {
 	return r.kept.Position
 }
 
-// withdraw leaves the old incarnation. Any entry of the log may have been acknowledged, so all of them are now applied,
-// unless the state machine's files hold more than the log.
+// withdraw stops the replica's part in the group's old history, for a forced recovery. Any entry of the log may have
+// been acknowledged, so all of them are now applied, unless the state machine's files hold more than the log.
 func (r *replica) withdraw() {
 	r.shard.config.Logger.Warn("recovering the group by force; writes that this replica lacks are lost", "group", r.group)
 	r.recovery.firstTentative = r.node.Commit() + 1
@@ -207,12 +207,14 @@ func (r *replica) withdraw() {
 	r.endTransfers()
 }
 
-// abortRecovery stops a withdrawn replica. Its store is as it was, so a restart brings it back into the old incarnation.
+// abortRecovery stops a replica in the middle of a forced recovery. Its store is as it was, so a restart brings it back
+// into the group's old history.
 func (r *replica) abortRecovery(why error) {
 	r.fail(fmt.Errorf("the recovery has failed, and has changed nothing; restart the host: %w", why))
 }
 
-// finishRecovery writes the new incarnation's snapshot, once a withdrawn replica has applied all that it will.
+// finishRecovery writes the snapshot with which a forced recovery begins the group's new history, once the replica has
+// applied all that it will.
 func (r *replica) finishRecovery() {
 	if r.blocked() { // A withdrawn replica can ask no peer for a repair.
 		r.abortRecovery(r.damage.Err)
@@ -243,7 +245,8 @@ func (r *replica) finishRecovery() {
 		case err != nil:
 			r.createLater(fmt.Errorf("write the recovered group's snapshot: %w", err))
 		default:
-			// The machine is now behind the snapshot, so it is restored from that, which also gives it the new stamp.
+			// The state machine is now behind the snapshot, so it is restored from it, which also marks its files as
+			// belonging to the new history.
 			r.node.Recover(header, r.recovery.next.Epoch())
 			r.recovery = nil
 			m.EndRecovery(r.node.Incarnation())

@@ -13,14 +13,14 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A follower relays changes of membership and of level to its leader, one step at a time. Each MsgChange makes the
-// leader take one step, and report the progress. The leader keeps no state for the change, so it continues under a new
-// leader, and ends when its caller gives up.
+// A follower relays changes of membership and of feature level to its leader, one step at a time. Each MsgChange makes
+// the leader take one step, and report the progress. The leader keeps no state for the change, so it continues under a
+// new leader, and ends when its caller gives up.
 //
 // A leader accepts each message at most once, in order, and only in the term that it was sent to. So once the last
 // message is answered, no earlier one can arrive late and undo a later change. A replica that removes itself may never
-// get that answer. So a leader also accepts messages only from the member's present boot, and only those sent since
-// that member last joined.
+// get that answer. So a leader also accepts only the messages that a member has sent since it last started, and since
+// it last joined.
 
 // relay is the follower's state for a task that it relays to its leader.
 type relay struct {

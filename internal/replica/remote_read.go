@@ -9,10 +9,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A replica on probation forwards its reads to the leader, which runs each as it would one of its own. The read begins
-// at the leader after it began here, and ends there before it ends here, so it is as linearizable as any other. A read
-// changes nothing, so it may be sent any number of times. If the leader's build does not support forwarded reads, none
-// is sent, and the reader is told to try another host.
+// A replica whose state is not trusted yet (on probation) forwards its reads to the leader, which runs each as it would
+// one of its own. The read begins at the leader after it began here, and ends there before it ends here, so it is as
+// linearizable as any other. A read changes nothing, so it may be sent any number of times. If the leader's build does
+// not support forwarded reads, none is sent, and the reader is told to try another host.
 
 // The outcomes of a MsgQueryReply. The numbers are on the wire.
 const (

@@ -13,9 +13,9 @@ import (
 // This file is what replicas do when the store says that its disk is full. The leader's side is in room.go of package
 // raft. Before the disk gets that full, compaction.go keeps less log.
 
-// watchRoom tells the store how much free space the shard's largest next snapshot may need. While the disk has plenty
-// of room, once per election timeout is enough. A shard with very many replicas checks only the active ones here, and
-// leaves the idle ones to its patrol (sleep.go).
+// watchRoom tells the store how much free space the largest next snapshot of this event loop's replicas may need. While
+// the disk has plenty of room, once per election timeout is enough. With very many replicas it checks only the active
+// ones, and leaves the idle ones to the slow periodic pass over all replicas (see patrol).
 func (s *Shard) watchRoom() {
 	watched, largest := s.ordered, int64(0)
 	if s.dense() {

@@ -27,16 +27,18 @@ func (c *cursor) next(all []*replica) (r *replica, last bool) {
 	return all[*c], *c == 0
 }
 
-// watch is the state of a shard's review and patrol of its sleeping replicas.
+// watch is the state of an event loop's two passes over its quiesced (sleeping) replicas: the review, which checks for
+// reasons to wake after a host's state changes, and the patrol, which does slow periodic work.
 type watch struct {
 	reviewAt, patrolAt cursor
-	// unreviewed is how many replicas the review has yet to ask.
+	// unreviewed is how many replicas have yet to be checked for a reason to wake, since the last change in a host's
+	// state.
 	unreviewed int
-	// leavingAs is the host's fitness at the last review, if it wanted to give up its leaderships then, and otherwise
-	// Fit.
+	// leavingAs is how unfit to lead the host was when the sleeping replicas were last checked, if it wanted to give up
+	// its leaderships then. Otherwise it is Fit.
 	leavingAs raft.Fitness
-	// lap is what the patrol has found in its present pass over the replicas, and lastLap what it found in the previous
-	// pass.
+	// lap is what the slow periodic pass over all replicas (the patrol) has found so far, and lastLap what the previous
+	// pass found.
 	lap, lastLap findings
 }
 
@@ -44,7 +46,8 @@ type findings struct {
 	began time.Duration
 	// largestSnapshot is the most that any replica's next snapshot may take.
 	largestSnapshot int64
-	// awaited are the hosts whose stores an operator must accept before some replica can go on, in ascending order.
+	// awaited are the hosts whose stores an operator must confirm to be on their real volumes before some replica can
+	// go on, in ascending order.
 	awaited []backend.HostID
 }
 
@@ -61,8 +64,8 @@ func (s *Shard) awake() iter.Seq[*replica] {
 	}
 }
 
-// stir runs first when a sleeping replica is advanced, and wakes its node if writes or tasks are waiting. A read wakes
-// the node by asking for a read index, and other work needs no other member.
+// stir runs first when the event loop processes a quiesced (sleeping) replica, and wakes its node if writes or tasks
+// are waiting. A read wakes the node by asking for a read index, and other work needs no other member.
 func (r *replica) stir() {
 	if r.node.Recall(); len(r.held) > 0 || len(r.tasks) > 0 {
 		r.node.Wake()
@@ -75,8 +78,8 @@ func (r *replica) wouldSleep() bool {
 	return r.maySleep() && !r.hasRequests() && !(r.inUse() && r.node.Leads())
 }
 
-// review runs in each round. After a change in this host's or another host's state, it checks a bounded number of
-// sleeping replicas for a reason to wake.
+// review runs in each iteration of the event loop. After a change in this host's or another host's state, it checks a
+// bounded number of quiesced (sleeping) replicas for a reason to wake.
 func (s *Shard) review() {
 	leavingAs := raft.Fit
 	if s.host.Policy.Leaving() {
@@ -93,9 +96,9 @@ func (s *Shard) review() {
 	}
 }
 
-// heedAlarm queues a sleeping replica for a permit (a token that limits how many replicas campaign or wake at once) to
-// wake, if it has a reason to. The reason may be gone by its turn. A replica that has lost its leader or its quorum
-// wakes at once, so that it stops reporting that leader, and then waits for a permit to campaign.
+// heedAlarm queues a quiesced (sleeping) replica to be woken, if it has a reason to wake, since only a limited number
+// may wake at once. The reason may be gone by its turn. A replica that has lost its leader or its quorum wakes at once,
+// so that it stops reporting that leader, and then waits for its turn to campaign.
 func (r *replica) heedAlarm() {
 	switch r.node.Alarm() {
 	case raft.NoAlarm:
@@ -109,8 +112,8 @@ func (r *replica) heedAlarm() {
 	}
 }
 
-// patrol runs on each beat, and visits the next few replicas. A full pass takes an election timeout, or longer on a
-// shard with very many replicas.
+// patrol runs on each slow timer tick, and visits the next few replicas, for the periodic work that no event triggers.
+// A full pass takes an election timeout, or longer with very many replicas.
 //
 // It also wakes a few of the groups that have slept for long. No known fault needs that, but it bounds how long an
 // unknown one lasts.

@@ -91,8 +91,8 @@ func withHosts(hosts, more []backend.HostID) []backend.HostID {
 	return hosts
 }
 
-// sayWhatIsAwaited logs which hosts an operator must accept so that waiting replicas can get their seats, whenever that
-// list changes.
+// sayWhatIsAwaited logs which hosts' stores an operator must confirm (accept) before waiting replicas can count in
+// quorums, whenever that list changes.
 func (s *Shard) sayWhatIsAwaited() {
 	if hosts := s.lap.awaited; len(hosts) > 0 && !slices.Equal(hosts, s.lastLap.awaited) {
 		s.config.Logger.Warn("replicas wait, since too many of their groups' other voters are on stores that nobody has accepted; "+
@@ -100,13 +100,14 @@ func (s *Shard) sayWhatIsAwaited() {
 	}
 }
 
-// AwaitsOwnAcceptance reports whether some replica that is not stale, and has a leader, does not yet have its seat
-// marked as accepted in its log.
+// AwaitsOwnAcceptance reports whether some replica that counts in quorums, and has a leader, does not yet see in its
+// log that an operator has confirmed (accepted) this host's store.
 func (s *Shard) AwaitsOwnAcceptance() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.alive() && r.leader != 0 && r.node.SeatUnaccepted() })
 }
 
-// HasUnacceptedSeat is like AwaitsOwnAcceptance, but includes the replicas that have no leader.
+// HasUnacceptedSeat reports whether some replica that counts in quorums does not see in its log that an operator has
+// confirmed (accepted) this host's store. Unlike AwaitsOwnAcceptance, it includes the replicas that have no leader.
 func (s *Shard) HasUnacceptedSeat() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.alive() && r.node.SeatUnaccepted() })
 }

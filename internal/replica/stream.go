@@ -13,15 +13,18 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// From protocol level 3, a leader whose snapshots are thin sends its state to a new replica as a stream. The bytes go from the
-// leader's Snapshot to the follower's Restore, and neither store holds a copy.
+// From protocol level 3, a leader whose stored snapshots omit the application's state (thin ones) sends its state to a
+// new replica as a stream. The bytes go from the leader's Snapshot to the follower's Restore, and neither store holds a
+// copy.
 //
-// A stream is offered and pulled like a stored snapshot. But its header is thin, and has neither a size nor a checksum, so the last
-// chunk is marked and ends with the checksum. The follower's state machine makes its files durable, and is closed. Only then does the
-// follower install a thin snapshot of its own. It then opens the files as it would after a restart, with every check of their stamp.
+// A stream is offered and pulled like a stored snapshot. But its header is marked as thin, and has neither a size nor a
+// checksum, so the last chunk is marked and ends with the checksum. The follower's state machine makes its files
+// durable, and is closed. Only then does the follower install a thin snapshot of its own. It then opens the files as it
+// would after a restart, with every check of the history and index that they record.
 //
-// A Restore that is cut short may leave no state at all. So only a replica without a log and without stamped files takes a stream.
-// Any other replica asks for a stored snapshot, and so does one whose state machine has failed on a stream.
+// A Restore that is cut short may leave no state at all. So only a replica without a log, and without state in its
+// files, takes a stream. Any other replica asks for a stored snapshot, and so does one whose state machine has failed
+// on a stream.
 
 // outflow is the leader's end of a streamed snapshot to one peer. It lasts until that peer has caught up. No regular
 // snapshot is taken meanwhile, since that would compact the log that the peer needs.
@@ -39,7 +42,8 @@ type outflow struct {
 	urgent bool
 	// making means that a job is producing the next chunk. complete means that the last chunk has been produced.
 	making, complete bool
-	// logBytes is the value that replica.logBytes had at the capture.
+	// logBytes is the value that replica.logBytes had when the state was captured, so that the log's growth since can
+	// be measured.
 	logBytes          int64
 	askedAt, neededAt time.Duration
 
@@ -233,8 +237,8 @@ func (r *replica) takesStream() bool {
 	return r.node.Empty() && r.thins() && !r.refusesStreams && !r.machine.IsOpen() && r.shard.proposers[r.group] == nil
 }
 
-// beginInflow makes the present pull feed its chunks to a separate instance of the state machine. Only the resulting
-// thin snapshot goes into the store.
+// beginInflow makes the present snapshot transfer feed its chunks to a separate state machine object, which writes them
+// to its own files. The store gets only a snapshot without the application's state.
 func (r *replica) beginInflow() {
 	p, in := r.pull, &inflow{sum: sha256.New()}
 	m, header := r.shard.newMachine(r.kind, r.group, r.node.Incarnation()), p.header
@@ -248,7 +252,8 @@ func (r *replica) beginInflow() {
 	r.beginCoroutine(&in.coroutine)
 }
 
-// take gives the state machine a chunk, and waits until it wants the next. After the last chunk, the thin snapshot is written.
+// take gives the state machine a chunk, and waits until it wants the next. After the last chunk, a snapshot without the
+// application's state is written to the store.
 func (in *inflow) take(chunk askedChunk) error {
 	data, sum := chunk.data, []byte(nil)
 	if chunk.last {

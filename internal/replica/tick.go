@@ -29,7 +29,8 @@ type sweep struct {
 	period    time.Duration
 }
 
-// slicesPerRound bounds how many slices a sweep that is behind ticks in one round.
+// slicesPerRound bounds how many batches of Limits.SweepReplicas replicas are ticked in one iteration of the event
+// loop, when ticking has fallen behind.
 const slicesPerRound = 4
 
 // begin starts a new period. The replicas that the last period did not reach go first.
@@ -44,7 +45,8 @@ func dropDone(list []*replica, done int) []*replica {
 	return list[:left]
 }
 
-// nextAt returns when the next slice is due. If no slice is left, it returns the argument never.
+// nextAt returns when the next batch (slice) of replicas is due to be ticked. If none is left, it returns the argument
+// never.
 func (w *sweep) nextAt(never time.Duration) time.Duration {
 	if w.done == len(w.due) {
 		return never
@@ -52,7 +54,7 @@ func (w *sweep) nextAt(never time.Duration) time.Duration {
 	return w.began + w.period/time.Duration(len(w.due))*time.Duration(w.done)
 }
 
-// take returns the replicas of the slices that are due, and counts them as done.
+// take returns the replicas that are due to be ticked, and counts them as done.
 func (w *sweep) take(h *raft.Host) []*replica {
 	first := w.done
 	for i := 0; i < slicesPerRound && w.nextAt(h.Now+1) <= h.Now; i++ {
@@ -61,21 +63,23 @@ func (w *sweep) take(h *raft.Host) []*replica {
 	return w.due[first:w.done]
 }
 
-// timers holds a shard's lists of replicas to tick. beating is swept once per beat, resting once per heartbeat
-// interval, and queueing once per election timeout.
+// timers holds an event loop's lists of replicas to tick. Those in beating are ticked ten times per election timeout,
+// those in resting once per heartbeat interval, and those in queueing once per election timeout.
 type timers struct {
 	beating, resting, queueing sweep
-	// ticking has the replicas to tick before the next beat.
+	// ticking has the replicas whose timers may fire before the next slow tick, and which therefore get the fast ticks
+	// too.
 	ticking            []*replica
 	nextTick, nextBeat time.Duration
 }
 
 // tickState records when a replica's timers run.
 type tickState struct {
-	// These say whether the replica is in the shard's lists of the same names.
+	// beating, resting, queueing and ticking say whether the replica is in the lists of the same names in timers.
+	// dormant means that it needs no ticks.
 	beating, resting, queueing, ticking bool
 	dormant                             bool
-	// onlyBeats means that the replica is idle on a dense shard, and that its last advance left it nothing to do but
+	// onlyBeats means that the replica is idle, on an event loop with very many replicas, and has nothing to do but
 	// heartbeats.
 	onlyBeats bool
 	// usedUntil is the time until which the group counts as busy, after its last request here or on a peer. usedSince
@@ -114,15 +118,16 @@ func (r *replica) idle() bool { return r.node.Idle() && len(r.tasks) == 0 && !r.
 // hasTimers reports whether anything but the protocol needs the replica to be ticked.
 func (r *replica) hasTimers() bool { return r.hasRequests() || r.hasOwnTimers() }
 
-// hasOwnTimers is hasTimers, but ignores the timeouts of requests.
+// hasOwnTimers reports whether the replica needs ticks for its jobs, snapshot transfers, repairs or retries. Unlike
+// hasTimers, it ignores the timeouts of requests.
 func (r *replica) hasOwnTimers() bool {
 	return r.running > 0 || r.pull != nil || r.outflow != nil || len(r.served) > 0 ||
 		r.broken != nil || r.damage != nil || r.diverged != nil || r.freed || r.reweigh ||
 		r.shard.host.Now < max(r.retryAt, r.createAt, r.fullUntil) || len(r.strangerHosts()) > 0
 }
 
-// schedule runs at the end of each advance, and puts the replica on the tick lists that it needs. The replica leaves a
-// list when it is next ticked.
+// schedule runs each time the event loop has processed the replica, and puts it on the tick lists that it needs. The
+// replica leaves a list when it is next ticked.
 func (r *replica) schedule() {
 	s, n := r.shard, r.node
 	r.onlyBeats = false
@@ -148,14 +153,15 @@ func (r *replica) schedule() {
 	if r.ticking || waits || r.idle() {
 		return
 	}
-	// A replica that finds no room in this list runs its timers only on beats, and so repeats its requests less often.
+	// A replica that finds no room in the list for fast ticks runs its timers only on the slow ones, and so repeats its
+	// requests less often.
 	if room := s.host.Limits.SweepReplicas; len(s.ticking) < room/8 || len(s.ticking) < room && (!dense || r.inUse()) {
 		r.ticking, s.ticking = true, append(s.ticking, r)
 	}
 }
 
-// restsOn reports whether a beat (slow tick) or a heartbeat has left an idle replica unchanged, so that it need not be
-// advanced.
+// restsOn reports whether a timer tick or a heartbeat has left an idle replica unchanged, so that the event loop need
+// not process it further.
 func (r *replica) restsOn() bool {
 	return r.onlyBeats && r.node.Leader() == r.leader && r.node.Term() == r.term && r.node.Rest()
 }
@@ -195,9 +201,9 @@ func (s *Shard) tick() {
 	s.ticking, s.nextTick = emptied(s.ticking), h.In(raft.Tick)
 }
 
-// longestStep returns how far the shard's clock may advance in one round. The clock never runs more than a beat ahead
-// of the sweep of idle replicas. So hosts that have no time for all their heartbeats also wait longer for each other,
-// and do not add elections to their work.
+// longestStep returns how far the protocol's clock may advance in one iteration of the event loop. The clock never runs
+// more than a tenth of an election timeout ahead of the pass that ticks the idle replicas. So hosts that have no time
+// for all their heartbeats also wait longer for each other, and do not add elections to their work.
 func (s *Shard) longestStep() time.Duration {
 	h := &s.host
 	limit := h.In(raft.LongestStep)

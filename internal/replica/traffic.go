@@ -129,8 +129,9 @@ func causeOf(err error) int {
 	return -1
 }
 
-// CountError counts the error of a request that was made on this host, if it is one of errorCauses. ErrProbation is not
-// counted, since it only sends the reader to another host. Otherwise every canary host of a rollout would seem to fail.
+// CountError counts the error of a request that was made on this host, if it is no fault of the caller's (errorCauses).
+// ErrProbation is not counted, since it only sends the reader from a build that is not trusted yet to another host.
+// Otherwise every canary host of a rollout would seem to fail.
 func (g *Gate) CountError(err error) {
 	if i := causeOf(err); i >= 0 && g != nil && !errors.Is(err, ErrProbation) {
 		g.errors[i].Add(1)

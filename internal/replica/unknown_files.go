@@ -9,14 +9,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/machine"
 )
 
-// A stamp shows that a state machine's files are of the right history, but not which build has computed them. Only the
-// store records that a build has run on probation. So with Config.DistrustFiles, if the store is new or an old copy,
-// files that go beyond its log are quarantined.
+// A state machine's files record which history of the group they belong to, but not which build has computed them. Only
+// the store records that a build which was not trusted yet has run. So with Config.DistrustFiles, if the store is new
+// or an old copy, files that go beyond its log are quarantined.
 //
 // The quarantine waits until a peer can supply the state. Until then the files may be the last copy, which a forced
 // recovery would use.
 
-// unknownFiles is a replica's state for that check of its state machine's files.
+// unknownFiles is a replica's state for quarantining state machine files that go beyond the log of a new or restored
+// store, since an untrusted build may have written them.
 type unknownFiles struct {
 	// storeKnows is the last index that the files may hold, if the store turns out to be new or an old copy. It is
 	// math.MaxUint64 if no check is pending.
@@ -28,8 +29,9 @@ type unknownFiles struct {
 	filesCleared atomic.Bool
 }
 
-// noteWhatStoreKnows sets storeKnows as the replica starts. A store that an offline rollback has left stale is exempt:
-// it has lost entries, but none of its notes.
+// noteWhatStoreKnows records, as the replica starts, the last index that the state machine's files may hold if the
+// store turns out to be new or old. A store that was rolled back offline to its earlier backend is exempt: it has lost
+// entries, but none of its records of which builds have run.
 func (r *replica) noteWhatStoreKnows() {
 	if r.storeKnows = math.MaxUint64; r.shard.config.DistrustFiles && !(r.found && r.shard.store.KeepsFormerAuthority()) {
 		r.storeKnows, r.storeForgot = r.node.Last(), !r.found

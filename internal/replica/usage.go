@@ -22,5 +22,6 @@ func (s *Shard) Usage() Usage {
 	}
 }
 
-// Advances returns how often the shard has advanced a replica. Together with the messages, that is a measure of its work.
+// Advances returns how often the event loop has processed a replica. Together with the messages, that is a measure of
+// its work.
 func (s *Shard) Advances() int { return s.advances }
