@@ -13,9 +13,9 @@ import (
 // ErrOldDisk is the refusal of [Host.Accept] and [Host.Vouch] for a store that another host knows to be an old copy. It matches [ErrInvalid].
 var ErrOldDisk = fmt.Errorf("%w: the store is an old copy, since another host has seen a later state of it", ErrInvalid)
 
-// onBehind handles a peer's notes, which may show that this store is an old copy. If they do, it records that durably,
-// makes every replica stale, and then has the store draw a new id: see internal/store/runs.go. If a step fails, the
-// store stops, and so does the host.
+// onBehind handles the watermarks that a peer has recorded of this store, which may show that the store is an old copy.
+// If they do, it records that durably, stops every replica from voting and answering until it has caught up, and then
+// has the store draw a new id: see internal/store/runs.go. If a step fails, the store stops, and so does the host.
 func (h *Host) onBehind(peer HostID, notes []runs.Point) {
 	h.oldID.Lock()
 	defer h.oldID.Unlock()

@@ -16,12 +16,11 @@ func (h *Host) RecoverEmpty(ctx context.Context, id GroupID, kind string, next I
 	return h.propose(ctx, h.Group(id), replica.Founding{Group: id, Kind: kind, Founders: []HostID{h.ID()}, NeverServed: true, RecoversAs: next})
 }
 
-// StrikeOf returns a marker that cancels a falsely recorded recovery. Once the marker is listed under group id 0, the
-// incarnation i replaces no other.
-//
-// ok is true only if i has one of the highest epochs. No clock produces those, and a false record with one could
-// leave no epoch for a later recovery.
+// StrikeOf returns a marker that cancels a falsely recorded forced recovery, the one that began the history i. Once the
+// marker is listed under group id 0, i replaces no other history. ok is true only if i has one of the highest epochs,
+// the numbers that order a group's histories. No clock produces those, and a false record with one could leave no epoch
+// for a later recovery.
 func (Recoveries) StrikeOf(i Incarnation) (mark Incarnation, ok bool) { return replica.StrikeOf(i) }
 
-// IsStruck reports whether the record cancels an incarnation with the marker of [Recoveries.StrikeOf].
+// IsStruck reports whether the record has a marker from [Recoveries.StrikeOf] that cancels the forced recovery i.
 func (rs Recoveries) IsStruck(i Incarnation) bool { return replica.Recoveries(rs).IsStruck(i) }

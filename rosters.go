@@ -9,20 +9,21 @@ import (
 )
 
 // rosters keeps the store's [runs.Rosters] up to date. A roster is the list of the other hosts that the store had on
-// record at some time. A fence must reach enough hosts of each roster: see fence.go.
+// record at some time. An old copy of the store asks the hosts of its own roster whether it is old. So before a leader
+// here promotes a learner, enough hosts of each roster must record the store's progress: see fence.go.
 type rosters struct {
-	// changed is signalled when the known hosts may have changed, or when enough hosts may have answered the start's
-	// inquiry (ask_peers.go).
+	// changed is signalled when the known hosts may have changed, or when enough hosts may have answered whether this
+	// store is an old copy (ask_peers.go).
 	changed chan struct{}
 	cancel  context.CancelFunc
 	saving  sync.WaitGroup
 
 	sync.Mutex
-	// all has every roster that an old copy of this store may hold. A roster is dropped once a fence would expose any
-	// copy that holds it.
+	// all has every list of known hosts that an old copy of this store may hold. A list is dropped once enough of its
+	// hosts have recorded a later state of the store, and so would expose any copy that holds it.
 	all runs.Rosters
-	// unsaved means that the disk may lack the last roster in all. Otherwise savedAt is how far the store had come just
-	// after that roster was saved, or zero if it was saved before this start.
+	// unsaved means that the disk may lack the newest list of hosts in all. Otherwise savedAt is the store's watermark
+	// just after that list was saved, or zero if it was saved before this start.
 	unsaved bool
 	savedAt runs.Point
 }
@@ -45,9 +46,9 @@ func (rs *rosters) stop() {
 	rs.saving.Wait()
 }
 
-// passed records that a fence, which began when the store was at point, has reached enough hosts of each roster in
-// fenced. If point is beyond the one at which the last roster was saved, any copy of the store with an earlier roster
-// is behind point. The fence exposes such a copy, so the earlier rosters are dropped.
+// passed notes that enough hosts of each list in fenced have durably recorded the store's watermark, point. If point is
+// beyond the watermark at which the newest list of hosts was saved, any copy of the store with an earlier list is
+// behind point. Those hosts would expose such a copy, so the earlier lists are dropped.
 func (rs *rosters) passed(fenced runs.Rosters, point runs.Point) {
 	rs.Lock()
 	defer rs.Unlock()
@@ -92,9 +93,9 @@ func receive[T any](ctx context.Context, items <-chan T) bool {
 	}
 }
 
-// saveRoster saves the known hosts as the newest roster, if they have changed. It does nothing until enough hosts have
-// answered whether this store is an old copy. An old copy must keep its roster, because those are the hosts that a
-// fence has told of the newer store.
+// saveRoster saves the list of known hosts in the store, if it has changed. It does nothing until enough hosts have
+// answered whether this store is an old copy. An old copy must keep its own list, because those are the hosts that were
+// made to record the newer store's progress.
 func (h *Host) saveRoster() error {
 	if !h.inquiry.isSettled() {
 		return nil

@@ -33,7 +33,8 @@ type Session struct {
 	client uint64
 
 	mu sync.Mutex
-	// Every Seq up to released has been released. inUse[i] says whether Seq released+1+i is still in use.
+	// No request with a sequence number up to released will be sent again. inUse[i] says whether the one numbered
+	// released+1+i still may be.
 	released uint64
 	inUse    []bool
 	// index is a log index that the group was seen to have committed, and indexAt is when it was seen.

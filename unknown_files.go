@@ -11,7 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// oldLogsNote names the note in which the host records where each log ended when the store was found to be an old copy.
+// oldLogsNote names the small file (a note) in which the host records where each log ended when the store was found to
+// be an old copy.
 //
 // With Config.DistrustFiles, a replica quarantines its state machine's files if they are ahead of an old store: see
 // internal/replica/unknown_files.go. But the log may catch up before the files are checked, which would hide that they
@@ -23,18 +24,18 @@ const oldLogsNote = "afloat-old-logs"
 // unknownFiles tracks the replicas that this host started with, and whose state machine's files are not yet known to
 // belong to this store.
 type unknownFiles struct {
-	// saving is held while the note is written.
+	// saving is held while the file oldLogsNote is written.
 	saving sync.Mutex
 
 	mu sync.Mutex
-	// ends has, for each of these replicas, the last index that its files may hold. old has the same for the replicas
-	// whose store was found to be an old copy, and is the content of the note.
+	// ends has, for each tracked replica, the last index that its state machine's files may hold. old has the same for
+	// the replicas whose store was found to be an old copy, and is saved in the file oldLogsNote.
 	ends, old map[GroupID]uint64
 	unsaved   bool
 }
 
-// recallOldLogs fills in h.unknownFiles from the store and from the note, and saves the note again. It runs before any
-// replica starts.
+// recallOldLogs fills in h.unknownFiles from the store, and from the saved record of where the logs ended when the
+// store was found to be an old copy. It then saves that record again. It runs before any replica starts.
 func (h *Host) recallOldLogs() error {
 	if !h.config.DistrustFiles || h.store.KeepsFormerAuthority() {
 		return nil
@@ -88,8 +89,9 @@ func (u *unknownFiles) oldLogEnd(group GroupID) (end uint64, isOld bool) {
 	return end, isOld
 }
 
-// forget stops tracking a replica whose files are now known to belong to this store, and reports whether the note must
-// be saved again. A crash before that only makes the replica fetch its state from a peer.
+// forget stops tracking a replica whose state machine's files are now known to belong to this store, and reports
+// whether the file oldLogsNote must be saved again. A crash before that only makes the replica fetch its state from a
+// peer.
 func (u *unknownFiles) forget(group GroupID) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -34,7 +34,7 @@ type question struct {
 
 type answer struct {
 	Refusal string
-	// Servers is the configuration for which the voter is itself a candidate, if any.
+	// Servers is the configuration that the voter is itself trying to bootstrap, if any.
 	Servers []raft.Server
 	// Log is the end of the old log that the voter has to import, or zero if it has none.
 	Log logEnd
@@ -48,10 +48,10 @@ type bootstrap struct {
 	grantee atomic.Pointer[raft.ServerID]
 
 	mu sync.Mutex
-	// servers is the configuration for which this server is a candidate.
+	// servers is the configuration that this server is trying to bootstrap.
 	servers []raft.Server
-	// polled means that a candidate has polled this server while it had no replica. over means that this server has had
-	// a replica, so its bootstrap is over.
+	// polled means that another server that is trying to bootstrap has polled this one while it had no replica. over
+	// means that this server has had a replica, so its bootstrap is over.
 	polled, over bool
 }
 
@@ -104,8 +104,8 @@ func (r *Raft) hasReplica() bool {
 	return err == nil && !st.Founding
 }
 
-// found runs until this server has a replica. While the server is a candidate, it keeps trying to bootstrap the
-// cluster.
+// found runs until this server has a replica. If the server was told to bootstrap the cluster, or has a log to import,
+// it keeps trying to bootstrap.
 func (r *Raft) found() {
 	b := &r.bootstrap
 	if b.old != nil {
@@ -209,7 +209,7 @@ func (r *Raft) answer(q question) answer {
 	return answer{Servers: b.servers, Log: b.old.logEnd(), Cluster: uint64(r.host.ClusterID())}
 }
 
-// comply does what a candidate asks, or returns an objection.
+// comply does what a server that is trying to bootstrap the cluster asks, or returns an objection.
 func (r *Raft) comply(q question) error {
 	switch st, err := r.group.Status(r.ctx); {
 	case err != nil && !errors.Is(err, afloat.ErrNoReplica):
@@ -235,7 +235,8 @@ func (r *Raft) grant(q question) error {
 	if grantee := *r.bootstrap.grantee.Load(); grantee != q.From {
 		return fmt.Errorf("server %q is bootstrapping the cluster", grantee)
 	}
-	// An accepted store means that an earlier Init was cut short. A store that has merely joined some leader's cluster is not accepted, and Init refuses it.
+	// Init marks the store as accepted, so an accepted store here means that an earlier Init was cut short. A store
+	// that has merely joined some leader's cluster is not accepted, and Init refuses it.
 	if host, err := r.host.Status(r.ctx); err != nil || host.Accepted && host.Cluster != 0 {
 		return err
 	}

@@ -28,7 +28,7 @@ func (p *position) admit(c *command) bool {
 	return true
 }
 
-// view is the replicated state that the adapter keeps beside the FSM's. It is never changed in place.
+// view is the replicated state that the adapter keeps beside the FSM's own. It is never changed in place.
 type view struct {
 	// IndexBase and TermBase are added to Afloat's indexes and terms, so that those which the application sees keep
 	// rising after an import or a Restore.

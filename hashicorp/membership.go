@@ -38,7 +38,8 @@ func (f *configurationFuture) Configuration() raft.Configuration {
 	return raft.Configuration{Servers: f.servers}
 }
 
-// members returns Afloat's membership as servers, in the order in which the record lists them.
+// members returns Afloat's membership as servers, in the order of the list of servers that the leader has last written
+// to the log.
 func (r *Raft) members() (servers []raft.Server) {
 	recorded := r.machine.view.Load().Servers
 	for _, m := range r.status().Members {
@@ -48,7 +49,7 @@ func (r *Raft) members() (servers []raft.Server) {
 		}
 		servers = append(servers, s)
 	}
-	// find returns -1 for a server that is not in the record. As an unsigned number, that sorts last.
+	// find returns -1 for a server that is not in the recorded list. As an unsigned number, that sorts last.
 	slices.SortStableFunc(servers, func(a, b raft.Server) int { return cmp.Compare(uint(find(recorded, a.ID)), uint(find(recorded, b.ID))) })
 	return servers
 }
@@ -152,8 +153,8 @@ func (c change) run(prevIndex uint64, steps func(change) error) (index uint64, e
 	return c.machine.view.Load().ServersIndex, nil
 }
 
-// catchUp brings the record up to date with Afloat's membership. The first leader also adds the non-voters of the
-// bootstrap's configuration.
+// catchUp brings the list of servers in the log up to date with Afloat's membership. The first leader also adds the
+// non-voters of the bootstrap's configuration.
 func (c change) catchUp() error {
 	if err := c.pipeline.add(command{op: opBarrier, term: c.term}, 0).Error(); err != nil {
 		return err
@@ -233,7 +234,8 @@ func (c change) promote() error {
 	return nil
 }
 
-// readyToVote returns the staging servers that have caught up, and have accepted their stores.
+// readyToVote returns the staging servers that have caught up, and have confirmed their stores as their real ones
+// ([afloat.Host.Accept]).
 func (r *Raft) readyToVote() (hosts []afloat.HostID) {
 	staging := withSuffrage(r.members(), raft.Staging)
 	for _, m := range r.status().Members {
@@ -244,8 +246,9 @@ func (r *Raft) readyToVote() (hosts []afloat.HostID) {
 	return hosts
 }
 
-// tendMembers does the background work of membership. On a leader, it brings the record up to date in each new term,
-// and promotes staging servers that have caught up. On a staging server, it accepts the store.
+// tendMembers does the background work of membership. On a leader, it brings the list of servers in the log up to date
+// in each new term, and promotes staging servers that have caught up. On a staging server, it confirms the store as the
+// server's real one ([afloat.Host.Accept]).
 func (r *Raft) tendMembers() {
 	for pause(r.ctx, r.config.ElectionTimeout/20) {
 		switch term, err := r.leadingTerm(); {
@@ -260,11 +263,10 @@ func (r *Raft) tendMembers() {
 	}
 }
 
-// acceptIfStaging accepts this server's store if the server is staging. The operator's call of AddVoter counts as the
-// statement that the store is the server's real one.
-//
-// A voter that returns with an empty folder may replay an old record in which it was staging. So the record counts only
-// after a linearizable read.
+// acceptIfStaging calls [afloat.Host.Accept] if this server is staging, that is, waiting to become a voter. The
+// operator's call of AddVoter counts as the statement that the store is the server's real one. A voter that returns
+// with an empty folder may replay an old list of servers in which it was staging. So the list counts only after a
+// linearizable read.
 func (r *Raft) acceptIfStaging() {
 	staged := func(servers []raft.Server) bool { return find(withSuffrage(servers, raft.Staging), r.self.ID) >= 0 }
 	if !staged(r.machine.view.Load().Servers) {

@@ -58,8 +58,8 @@ type Raft struct {
 	changes   turns
 
 	leader atomic.Pointer[leadership]
-	// caughtUpIn is the last term in which this server, as leader, has brought the record of the servers up to date:
-	// see membership.go.
+	// caughtUpIn is the last term in which this server, as leader, has brought the list of servers in the log up to
+	// date: see membership.go.
 	caughtUpIn   atomic.Uint64
 	transferring atomic.Bool
 	restoring    sync.Mutex

@@ -32,7 +32,7 @@ type Trace struct {
 	effects []state.Effect
 }
 
-// The sorts of handler, as a rehearsal's report names them.
+// These are the types of handler, as they are named in the report of a trial of the next application level.
 const commandSort, messageSort, timerSort, migrationSort = "command", "message", "timer", "migration"
 
 // Key returns the key at which the handler has run.

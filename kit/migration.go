@@ -48,7 +48,7 @@ func (r rules) Migration(tx *state.Tx, name string) error {
 	return cmp.Or(err, tx.Err())
 }
 
-// migrationsUpTo returns the names of the migrations that run at a feature level, in their order.
+// migrationsUpTo returns the names of the migrations that run at an application level, in their order.
 func (s *Service) migrationsUpTo(level uint16) (names []string) {
 	for name, m := range s.migrations {
 		if m.level <= level {
@@ -67,8 +67,8 @@ func (s *Service) migrationsUpTo(level uint16) (names []string) {
 type migrator struct {
 	service *Service
 	groups  groups
-	// behind returns the groups that have an unfinished migration at their current feature level or below, each with
-	// that level.
+	// behind returns the groups that have an unfinished migration at their current application level or below, each
+	// with that level.
 	behind func() map[afloat.GroupID]uint16
 }
 

@@ -22,12 +22,13 @@ const (
 	newsPath = "/v1/kit/news"
 	// newsWait is how long a host keeps a request open, and newsPause the least time between two of a consumer's requests to one host.
 	newsWait, newsPause = 30 * time.Second, 20 * time.Millisecond
-	// longestQuiet is the longest that a consumer goes without reading a group of which it has had no news.
+	// longestQuiet is the longest that a consumer goes without reading a group for which no host has announced new
+	// events.
 	longestQuiet = 5 * time.Minute
 )
 
-// newsMark is a consumer's position in one host's news. Run identifies the host's process, since Count begins again
-// after a restart.
+// newsMark is a consumer's position in one host's announcements of new events. Run identifies the host's process, since
+// Count begins again after a restart.
 type newsMark struct {
 	Run   uint64 `json:"run,string"`
 	Count uint64 `json:"count"`

@@ -16,14 +16,15 @@ import (
 // command waits for a timer, and a command for an idle group is sent alone.
 
 const (
-	// writesUnderWay is the number of writes in flight in a lane at which commands begin to collect in a pack.
+	// writesUnderWay is the number of a client's writes in flight to one group at which further commands begin to
+	// collect in a batch.
 	writesUnderWay = 2
-	// A pack that reaches packCommands or packBytes is sent at once. A command that is larger than packBytes is sent
-	// alone.
+	// A batch of commands that reaches packCommands or packBytes is sent at once. A command that is larger than
+	// packBytes is sent alone.
 	packCommands, packBytes = 256, 64 << 10
 )
 
-// laneID is what the commands of one pack have in common.
+// laneID is what commands must have in common to be batched into one log entry.
 type laneID struct {
 	group afloat.GroupID
 	level uint16
@@ -38,14 +39,15 @@ type lane struct {
 	slots  route.Map
 
 	mu sync.Mutex
-	// underWay counts the writes in flight, and packsUnderWay those among them that are packs.
+	// underWay counts the writes in flight, and packsUnderWay those among them that are batches of commands.
 	underWay, packsUnderWay int
-	// open is the pack that is collecting commands, or nil. While there is one, some write is in flight, whose end will
-	// send it.
+	// open is the batch that is collecting commands, or nil. While there is one, some write is in flight, whose end
+	// will send it.
 	open *pack
 }
 
-// pack is a batch of commands that is sent as one entry. Its lane's lock guards it until it is sent.
+// pack is a batch of commands that is sent as one entry. Until it is sent, the mutex of the [lane] that collects it
+// guards it.
 type pack struct {
 	// commands has nil in place of a command whose caller gave up before the pack was sent.
 	commands [][]byte
@@ -70,7 +72,7 @@ func (c *Client) laneTo(id laneID, slots route.Map) *lane {
 	return found.(*lane) //nolint:forcetypeassert // nothing else is put there
 }
 
-// write commits a command's entry, by itself or in a pack, and returns that command's answer.
+// write commits a command's entry, by itself or in a batch, and returns that command's answer.
 func (l *lane) write(ctx context.Context, command []byte) (afloat.Result, error) {
 	p, place := l.join(command)
 	if p == nil {
@@ -100,8 +102,8 @@ func (l *lane) send(ctx context.Context, entry []byte) (res afloat.Result, err e
 	return res, err
 }
 
-// join adds a command to the open pack, and returns the pack and the command's place in it. If it returns nil instead,
-// the caller must send the command itself, and then call ended.
+// join adds a command to the batch that is collecting, and returns the batch and the command's place in it. If it
+// returns nil instead, the caller must send the command itself, and then call l.ended.
 func (l *lane) join(command []byte) (_ *pack, place int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -137,8 +139,8 @@ func (l *lane) leave(p *pack, place int) error {
 	return afloat.ErrUnknown
 }
 
-// hasRoom reports whether another write may be sent now. Once a lane is busy enough to use packs, it sends one at a
-// time, so that each collects more commands.
+// hasRoom reports whether another write may be sent to the group now. Once the client is busy enough to batch commands,
+// it sends one batch at a time, so that each collects more.
 func (l *lane) hasRoom() bool { return l.underWay < writesUnderWay && l.packsUnderWay == 0 }
 
 func (l *lane) ended(packs int) {

@@ -16,9 +16,9 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Sandbox runs a service in memory, for tests of its rules. It has eight groups at the service's highest feature level,
-// unless [Sandbox.SetLevel] says otherwise. So most messages arrive only after their command is answered, as in a
-// fleet. Its clock moves only when it is told to.
+// Sandbox runs a service in memory, for tests of its rules. It has eight groups, so most messages arrive only after
+// their command is answered, as in a fleet. The groups are at the service's highest application level, unless
+// [Sandbox.SetLevel] says otherwise. Its clock moves only when it is told to.
 type Sandbox struct {
 	fleet   *memoryFleet
 	stop    context.CancelFunc

@@ -27,12 +27,12 @@ func (c *Client) Slots(ctx context.Context) (route.Map, error) {
 	return slots, err
 }
 
-// Move moves slots from one group to another, with their values, idempotency keys, timers and undelivered messages.
-// The source group serves the slots while they are copied. They are then frozen for a few commits, during which their
-// requests wait. Move returns how long they were frozen, or 0 if a fault kept that from being measured.
+// Move moves slots from one group to another, with their values, idempotency keys, timers and undelivered messages. The
+// source group serves the slots while they are copied. They are then frozen for a few commits: no group serves them,
+// and their requests wait. Move returns how long they were frozen, or 0 if a fault kept that from being measured.
 //
-// The hosts carry the move out, so it goes on if ctx ends or the caller dies. If it keeps failing it is undone, and
-// the error matches [move.ErrUndone].
+// The hosts carry the move out, so it goes on if ctx ends or the caller dies. If it keeps failing it is undone, and the
+// error matches [move.ErrUndone].
 func (c *Client) Move(ctx context.Context, m move.Move) (frozen time.Duration, err error) {
 	slots, err := c.groups.Map(ctx)
 	if err != nil {

@@ -37,7 +37,8 @@ func NewSwitch(s *Service, name string, level uint16) *Switch {
 }
 
 // On reports whether the switch is on for a handler's key. That is the same on every replica, and throughout one
-// handler. In the rehearsal of the feature level that brings the switch, it is on for every key.
+// handler. While the application level that brings the switch is tried on copies of the groups (a rehearsal), it is on
+// there for every key.
 func (w *Switch) On(v View) bool {
 	if tx, writes := v.(*Tx); writes && tx.Level() < w.level {
 		return false

@@ -14,9 +14,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Forks run at the lowest priority, so on a machine with no idle time they hardly run at all, and a large fleet always
-// has such a machine. The driver goes on without such a straggler once the other forks of its groups have answered. See
-// journal/design/slow-hosts-in-rollouts.md.
+// Trial copies of groups run at the lowest priority, so on a machine with no idle time they hardly run at all, and a
+// large fleet always has such a machine. The rehearsal goes on without such a straggler once the other copies of its
+// groups have answered. See journal/design/slow-hosts-in-rollouts.md.
 
 const (
 	// callsAtOnce bounds the calls in flight.
@@ -27,10 +27,9 @@ const (
 )
 
 // callAll sends each host its request, and returns the replies of those that have answered. A host that is still making
-// its forks is asked again.
-//
-// task is for progress reports, and completes the phrase "hosts have yet to". groups has the groups that each host
-// forks, which shows when a straggler can be left behind. If it is nil, callAll waits for every host.
+// its trial copies of groups is asked again. task is for progress reports, and completes the phrase "hosts have yet
+// to". groups has the groups that each host copies, which shows when a straggler can be left behind. If it is nil,
+// callAll waits for every host.
 func (d *driver) callAll(ctx context.Context, task string, requests map[afloat.HostID]Request, groups map[afloat.HostID][]afloat.GroupID) map[afloat.HostID]Reply {
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
@@ -94,7 +93,8 @@ func (d *driver) callUntilLoaded(ctx context.Context, slots *semaphore.Weighted,
 	}
 }
 
-// covers reports whether each group on the pending hosts has another fork that has answered and is still running.
+// covers reports whether each group on the pending hosts has a trial copy on another host that has answered and is
+// still running.
 func covers(replies map[afloat.HostID]Reply, pending map[afloat.HostID]Request, groups map[afloat.HostID][]afloat.GroupID) bool {
 	running := map[afloat.GroupID]bool{}
 	for id, reply := range replies {

@@ -16,20 +16,20 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// A pass makes the forks of one cast, which is an assignment of groups to hosts. It runs them in rounds, until the
-// rehearsal is over or all forks have ended. In each round, the driver names the entry up to which a group's forks run.
-// So forks on different hosts always stand at the same entry, and can be compared.
+// A pass has hosts make trial copies (forks) of the groups that are assigned to them. It runs the live log through the
+// copies in rounds, until the rehearsal is over or all copies have ended. In each round, the controller names the entry
+// up to which a group's copies run. So copies on different hosts always stand at the same entry, and can be compared.
 
 const (
-	// maxRoundEntries is the most entries of a group that run in one round. Together with the pause between rounds, it
-	// limits the forks' speed.
+	// maxRoundEntries is the most entries that a trial copy of a group runs in one round. Together with the pause
+	// between rounds, it limits the copies' speed.
 	maxRoundEntries = 1000
-	// endTime is the timeout of the call that ends a host's forks. If that call fails, they end when their lease
-	// expires.
+	// endTime is the timeout of the call that ends a host's trial copies of groups. If that call fails, they end when
+	// their lease expires.
 	endTime = 5 * time.Second
 )
 
-// standing is the progress of a group's fork on one host.
+// standing is the progress of a group's trial copy on one host.
 type standing struct {
 	host afloat.HostID
 	progress
@@ -38,8 +38,8 @@ type standing struct {
 type pass struct {
 	*driver
 	session uint64
-	// forks has the forks that are still running, by group. after has, for each group, the index after which entries
-	// run at the next feature level.
+	// forks has the trial copies that are still running, by group. after has, for each group, the index after which
+	// entries run at the next application level.
 	forks map[afloat.GroupID][]standing
 	after map[afloat.GroupID]uint64
 }
@@ -77,7 +77,8 @@ func (p *pass) end(ctx context.Context, cast map[afloat.HostID][]candidate) {
 	p.trouble = trouble
 }
 
-// load has the hosts make their forks. It returns once all have, except those that have failed or were left behind.
+// load has the hosts make their trial copies of groups. It returns once all have, except those that have failed or were
+// too slow to wait for.
 func (p *pass) load(ctx context.Context, cast map[afloat.HostID][]candidate) error {
 	requests, groups := map[afloat.HostID]Request{}, map[afloat.HostID][]afloat.GroupID{}
 	for id, candidates := range cast {
@@ -130,7 +131,7 @@ func (p *pass) nextRound(last bool) map[afloat.HostID]Request {
 	return requests
 }
 
-// take records the findings of a round, and keeps the forks that can go on.
+// take records what the trial copies have found in a round, and keeps the copies that can go on.
 func (p *pass) take(replies map[afloat.HostID]Reply) {
 	all := map[afloat.GroupID][]standing{}
 	for _, id := range slices.Sorted(maps.Keys(replies)) {
@@ -161,9 +162,9 @@ func (p *pass) take(replies map[afloat.HostID]Reply) {
 	}
 }
 
-// count adds a group's findings to the rehearsal's, and checks that its two forks agree. It counts the runs of only one
-// fork, since both have run the same entries. It takes faults from either, since one may have a fault that the other
-// lacks.
+// count adds a group's findings to the rehearsal's, and checks that its two trial copies agree. It counts the runs of
+// only one copy, since both have run the same entries. It takes faults from either, since one may have a fault that the
+// other lacks.
 func (p *pass) count(group afloat.GroupID, forks []standing) {
 	found := fork.Findings{}
 	for _, f := range forks {
@@ -178,8 +179,8 @@ func (p *pass) count(group afloat.GroupID, forks []standing) {
 	if len(forks) < 2 || forks[0].Applied != forks[1].Applied || forks[0].Ended+forks[1].Ended != "" {
 		return
 	}
-	// A difference that the forks also have at the live level is not caused by the next feature level, and so is no
-	// fault.
+	// A difference that the two copies also have at the live application level is not caused by the next level, and so
+	// is no fault.
 	a, b := forks[0], forks[1]
 	disagree := func(rule, what string) {
 		p.findings.AddFault(status.Fault{Sort: status.Disagreed, Rule: rule, Group: group, Detail: fmt.Sprintf(

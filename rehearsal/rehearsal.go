@@ -25,13 +25,14 @@ import (
 
 // Options say how much to rehearse. The commit of a rollout uses the zero value.
 type Options struct {
-	// Share is the part of the groups to fork, from 0 to 1. The busiest are taken. The default is a twentieth, but at least eight groups.
+	// Share is the part of the groups to copy for the trial, from 0 to 1. The busiest are taken. The default is a
+	// twentieth, but at least eight groups.
 	Share float64
-	// For is how long the forks run. By default they run for at least a second, and until they have seen 1,000 runs of
-	// rules or five seconds have passed.
+	// For is how long live entries run through the copies. By default that is at least a second, and until the
+	// application's rules have run 1,000 times or five seconds have passed.
 	For time.Duration
-	// MaxBytes limits the size of the states and logs that one host's forks are given. A kind that keeps its state on
-	// disk may have four times as much. The default is 256 MiB.
+	// MaxBytes limits the size of the states and logs that one host's trial copies are given. A kind of state machine
+	// that keeps its state on disk may have four times as much. The default is 256 MiB.
 	MaxBytes int64
 }
 
@@ -43,14 +44,14 @@ const (
 	shortest, longest, enoughSteps = time.Second, 5 * time.Second, 1000
 	// idleTime is how long a fleet must apply nothing to be called idle.
 	idleTime = time.Second
-	// maxForksOnHost bounds the groups that one host forks at a time.
+	// maxForksOnHost bounds the groups of which one host runs a trial copy at a time.
 	maxForksOnHost = 16
 	// pause is the time between two rounds, and between two polls of the hosts. While the fleet stays idle, the time
 	// between polls grows to longestPause.
 	pause, longestPause = 200 * time.Millisecond, 5 * time.Second
 )
 
-// Fleet is how a driver reaches the stages.
+// Fleet is how a rehearsal's controller, [Run], reaches the hosts.
 type Fleet struct {
 	Hosts []afloat.HostID
 	// Call sends a request to a host's [Stage.Serve]. It must wait for up to two minutes, and be safe for concurrent
@@ -59,12 +60,13 @@ type Fleet struct {
 	Call func(context.Context, afloat.HostID, Request) (Reply, error)
 	// Interrupted, unless nil, is asked before each round, and while hosts are waited for. Its error ends the rehearsal.
 	Interrupted func() error
-	// Waiting, unless nil, is told about once a second what the driver has been waiting for, and since when.
+	// Waiting, unless nil, is told about once a second what the rehearsal has been waiting for, and since when.
 	Waiting func(since time.Time, what error)
 }
 
-// Run carries out a rehearsal. A failure of the next feature level is in the report: see [Report.Err]. An error from
-// Run means that the rehearsal could not be carried out, and may be tried again.
+// Run carries out a rehearsal: it tries the next application level on copies of live groups. A failure of that level is
+// in the report: see [Report.Err]. An error from Run means that the rehearsal could not be carried out, and may be
+// tried again.
 func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 	if !(o.Share >= 0 && o.Share <= 1) || o.For < 0 || o.MaxBytes < 0 {
 		return Report{}, fmt.Errorf("a rehearsal needs a share of 0 to 100%%, and a time and a bound that are not negative: %w", afloat.ErrInvalid)
@@ -85,15 +87,16 @@ func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 			tries = 0
 		}
 	}
-	// If hosts or forks were lost, a lack of findings proves nothing, and must not pass for a fleet that has nothing to
-	// rehearse.
+	// If hosts or their trial copies were lost, a lack of findings proves nothing, and must not pass for a fleet that
+	// has nothing to rehearse.
 	if d.trouble != nil && len(d.findings.Faults) == 0 && (d.steps() == 0 || !d.isOver()) {
 		return d.report(), fmt.Errorf("the rehearsal was cut short; try again: %w", d.trouble)
 	}
 	return d.report(), nil
 }
 
-// maxFruitlessPasses is how many passes in a row may end without any rule having run, before the driver gives up.
+// maxFruitlessPasses is how many times in a row the groups may be copied without any of the application's rules running
+// on the copies, before the rehearsal gives up.
 const maxFruitlessPasses = 3
 
 type driver struct {
@@ -101,15 +104,15 @@ type driver struct {
 	Options
 	raises   []Raise
 	findings fork.Findings
-	// ran is how long forks have run.
+	// ran is how long live entries have run through the trial copies.
 	ran time.Duration
-	// forked has the groups whose forks have run, and unfit those that cannot be forked. left has the groups that were
-	// left out, keyed by the reason.
+	// forked has the groups whose trial copies have run, and unfit those that cannot be copied. left has the groups
+	// that were left out, keyed by the reason.
 	forked, unfit map[afloat.GroupID]bool
 	left          map[string][]afloat.GroupID
-	// rules has the names of the rules that the forked kinds declare.
+	// rules has the names of the rules, such as commands, that the rehearsed state machines declare.
 	rules map[string]bool
-	// skipped is why the last poll of the hosts found nothing to fork. trouble is the last failure that may be
+	// skipped is why the last poll of the hosts found no group to copy. trouble is the last failure that may be
 	// temporary.
 	skipped string
 	trouble error
@@ -149,13 +152,13 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// placed is a replica that could be forked, with its host.
+// placed is a replica that could be copied for the trial, with its host.
 type placed struct {
 	host afloat.HostID
 	candidate
 }
 
-// look polls the hosts, and returns the replicas that could be forked, by group.
+// look polls the hosts, and returns the replicas that could be copied for the trial, by group.
 func (d *driver) look(ctx context.Context) map[afloat.GroupID][]placed {
 	requests := map[afloat.HostID]Request{}
 	for _, id := range d.Hosts {
@@ -190,7 +193,8 @@ func appliedIn(replicas []placed) (applied uint64) {
 	return applied
 }
 
-// chooseCast waits for traffic, and returns the groups that each host is to fork. It returns none if there is nothing to rehearse.
+// chooseCast waits for traffic, and returns the groups that each host is to copy for the trial. It returns none if
+// there is nothing to rehearse.
 func (d *driver) chooseCast(ctx context.Context) (map[afloat.HostID][]candidate, error) {
 	before, began := d.look(ctx), time.Now()
 	for len(before) > 0 && time.Since(began) < max(idleTime, d.For-d.ran) {
@@ -210,8 +214,8 @@ func (d *driver) chooseCast(ctx context.Context) (map[afloat.HostID][]candidate,
 	return nil, ctx.Err()
 }
 
-// cast assigns each of the busiest groups, which come first in groups, to two followers. It prefers the hosts that have
-// the fewest forks. A leader forks a group only if that has no follower.
+// cast assigns each of the busiest groups, which come first in groups, to two followers that will copy it for the
+// trial. It prefers the hosts that have the fewest copies. A leader copies a group only if that has no follower.
 func (d *driver) cast(groups []afloat.GroupID, replicas map[afloat.GroupID][]placed) map[afloat.HostID][]candidate {
 	wanted := int(math.Ceil(cmp.Or(d.Share, defaultShare) * float64(len(groups))))
 	if d.Share == 0 {

@@ -15,8 +15,8 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// ErrFailed means that a fork has panicked, failed, hung, broken an invariant or disagreed with another at the next
-// feature level.
+// ErrFailed means that a trial copy of a group has panicked, failed, hung, broken an invariant or disagreed with
+// another copy at the next application level.
 var ErrFailed = errors.New("the next level has failed its rehearsal")
 
 // Raise is the raise of a kind from one application level to another.
@@ -31,15 +31,15 @@ type Report struct {
 	Raises []Raise `json:"raises"`
 	// Skipped says why nothing was rehearsed, or is "".
 	Skipped string `json:"skipped,omitempty"`
-	// Groups are the groups that were forked, and Ran is how long their forks ran. LeftOut has the groups that could
-	// not be forked, keyed by the reason.
+	// Groups are the groups that were copied for the trial, and Ran is how long their copies ran. LeftOut has the
+	// groups that could not be copied, keyed by the reason.
 	Groups  []afloat.GroupID            `json:"groups"`
 	Ran     time.Duration               `json:"ran_ns"`
 	LeftOut map[string][]afloat.GroupID `json:"left_out,omitempty"`
 	// Rules are the application's rules that have run, and Unseen the declared ones that have not.
 	Rules  []status.Rule `json:"rules"`
 	Unseen []string      `json:"unseen"`
-	// Faults fail the rehearsal. A result or an effect that differs does not, since a new feature level is meant to
+	// Faults fail the rehearsal. A result or an effect that differs does not, since a new application level is meant to
 	// change something.
 	Faults []status.Fault `json:"faults"`
 }

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// tailBytes limits the live entries that are buffered for a host's forks. A fork that falls further behind ends
-	// once it has run the buffered ones.
+	// tailBytes limits the live entries that are buffered for a host's trial copies of groups. A copy that falls
+	// further behind ends once it has run the buffered ones.
 	tailBytes = 64 << 20
 	// diskFactor is how many times [Options.MaxBytes] the state of a kind on disk may take.
 	diskFactor = 4
@@ -30,64 +30,68 @@ const (
 	// the host's own priority. At twice this rate, the p99 of writes rose by over a quarter: see
 	// journal/design/rehearsal.md.
 	copyRate = 16 << 20
-	// loadTime is the timeout for making a host's forks, and roundTime for running them through one round.
+	// loadTime is the timeout for making a host's trial copies of groups, and roundTime for running one round of
+	// entries through them.
 	loadTime, roundTime = 10 * time.Minute, 90 * time.Second
-	// Once a round has taken roundBudget, it leaves its remaining groups for the next round, so that forks which are
-	// starved of CPU do not seem to hang.
+	// Once a round of entries has taken roundBudget, its remaining groups are left for the next round, so that trial
+	// copies which are starved of CPU do not seem to hang.
 	roundBudget = 10 * time.Second
 )
 
-// progress is how far one group's fork on one host has come, and what it has found.
+// progress is how far one group's trial copy on one host has come, and what it has found.
 type progress struct {
-	// Applied is the last entry that the fork has run, and Available the last that is buffered for it. Final means that
-	// no more will be buffered.
+	// Applied is the last entry that the trial copy has run, and Available the last that is buffered for it. Final
+	// means that no more will be buffered.
 	Applied   uint64 `json:"applied"`
 	Available uint64 `json:"available"`
 	Final     bool   `json:"final,omitempty"`
-	// Findings are those of the last round.
+	// Findings are the differences and faults that the last round of entries has shown.
 	Findings fork.Findings `json:"findings"`
 	Control  outcome       `json:"control"`
 	Trial    outcome       `json:"trial"`
-	// Comparable means that equal states of its kind have equal checksums.
+	// Comparable means that the group's state machine gives equal checksums for equal states, so copies on different
+	// hosts can be compared by them.
 	Comparable bool `json:"comparable,omitempty"`
-	// Ended says why the fork has ended, or is "". Lasting means that another try would end in the same way.
+	// Ended says why the trial copy has ended, or is "". Lasting means that another try would end in the same way.
 	Ended   string `json:"ended,omitempty"`
 	Lasting bool   `json:"lasting,omitempty"`
 }
 
-// outcome is what forks on different hosts are compared by.
+// outcome has the hashes by which a group's trial copies on different hosts are compared.
 type outcome struct {
 	Digests  map[string]uint64 `json:"digests,omitempty"`
 	Checksum string            `json:"checksum,omitempty"`
 }
 
-// forked is one group's fork on this host. It runs in both the control process and the trial process.
+// forked is one group's trial copy on this host. It runs in two processes: the control at the live application level,
+// and the trial at the next.
 type forked struct {
 	Group afloat.GroupID
 	Raise
 	progress
 	tail *afloat.Tail
-	// weight is how much each of its bytes counts against session.room.
+	// weight is how much each byte of the copy counts against the rehearsal's size limit, session.room.
 	weight int64
 }
 
-// session is one rehearsal's forks on one host.
+// session is the trial copies of groups that one rehearsal has on one host.
 type session struct {
 	id     uint64
 	host   *afloat.Host
 	cancel context.CancelFunc
 	expiry *time.Timer
-	// loaded is closed once the forks are made, and done once all is cleaned up.
+	// loaded is closed once the copies of the groups are made, and done once all is cleaned up.
 	loaded, done chan struct{}
 
-	// mu is held during a round. Until loaded is closed, the fields below belong to the goroutine that makes the forks.
+	// mu is held while a round of entries runs. Until loaded is closed, the fields below belong to the goroutine that
+	// copies the groups.
 	mu             sync.Mutex
 	over           bool
 	cannot         error
 	control, trial *fork.Process
 	forks          []*forked
-	// room is how many weighted bytes the forks may still take under the driver's limit. freeRoom is how many bytes the
-	// disk still allows.
+	// room is how many weighted bytes the copies of the groups may still take under [Options.MaxBytes]. freeRoom is how
+	// many bytes the disk still allows.
 	room, freeRoom int64
 }
 
@@ -161,8 +165,9 @@ func (s *session) load(ctx context.Context, dir string, groups []candidate) erro
 	return nil
 }
 
-// makeFork copies a group's state into the control and the trial process. It writes the state to a file first, so that
-// the replica does not wait for a process of low priority.
+// makeFork copies a group's state into two processes: the control, which stays at the live application level, and the
+// trial, which runs the next. It writes the state to a file first, so that the replica does not wait for a process of
+// low priority.
 func (s *session) makeFork(ctx context.Context, f *forked, dir string, tailBytes int) (err error) {
 	group := s.host.Group(f.Group)
 	if f.weight = diskFactor; s.trial.Kinds[f.Kind].OnDisk {
@@ -197,7 +202,7 @@ func (s *session) makeFork(ctx context.Context, f *forked, dir string, tailBytes
 	return nil
 }
 
-// spend counts some of a fork's bytes against the session's limits, and reports whether there is room left.
+// spend counts some bytes of a group's trial copy against the limits on size, and reports whether there is room left.
 func (s *session) spend(f *forked, bytes int64) bool {
 	s.room, s.freeRoom = s.room-f.weight*bytes, s.freeRoom-bytes
 	return s.room > 0 && s.freeRoom > 0
@@ -264,8 +269,8 @@ func (s *session) run(r *round) (Reply, error) {
 	return reply, nil
 }
 
-// advance runs a span of entries through the control process at the live level, and then through the trial process at
-// the next feature level.
+// advance runs a span of entries through a group's copy twice: in the control process at the live application level,
+// and then in the trial process at the next.
 func (s *session) advance(f *forked, span span, last bool, deadline time.Time) {
 	batch := fork.Batch{After: span.After, Entries: f.tail.Take(span.UpTo)}
 	batch.Entries = slices.DeleteFunc(batch.Entries, func(e backend.Entry) bool { return e.Index <= f.Applied })

@@ -13,10 +13,11 @@ import (
 	"github.com/afloat-raft/afloat/internal/fork"
 )
 
-// lease is how long a host keeps its forks without a call from their driver.
+// lease is how long a host keeps its trial copies of groups without a call from the rehearsal's controller, [Run].
 const lease = 3 * time.Minute
 
-// Stage is a host's part in rehearsals. It holds the forks of one rehearsal at a time, and is safe for concurrent use.
+// Stage is a host's part in rehearsals, which try the next application level on copies of live groups. It holds the
+// copies of one rehearsal at a time, and is safe for concurrent use.
 type Stage struct {
 	host  *afloat.Host
 	kinds []afloat.Kind
@@ -42,10 +43,11 @@ func NewStage(host *afloat.Host, kinds []afloat.Kind) *Stage {
 	return s
 }
 
-// Request is a driver's call of a host. Pass it to [Stage.Serve] there. Its fields are not for other programs.
+// Request is a call from a rehearsal's controller to a host. Pass it to [Stage.Serve] there. Its fields are not for
+// other programs.
 type Request struct {
-	// Session identifies the pass that the request belongs to, which then has one of Start, Round and End. If Session
-	// is 0, the request asks for the replicas that the host could fork.
+	// Session identifies the set of trial copies that the request is for, and the request then has one of Start, Round
+	// and End. If Session is 0, the request asks for the replicas that the host could copy.
 	Session uint64 `json:"session,string,omitzero"`
 	Start   *start `json:"start,omitempty"`
 	Round   *round `json:"round,omitempty"`
@@ -54,13 +56,14 @@ type Request struct {
 
 // Reply is the answer to a [Request]. Its fields are not for other programs.
 type Reply struct {
-	// Cannot says why the host can make no fork, or is "".
+	// Cannot says why the host can make no trial copy of a group, or is "".
 	Cannot   string      `json:"cannot,omitempty"`
 	Replicas []candidate `json:"replicas,omitempty"`
-	// Loading means that the forks are still being made.
+	// Loading means that the trial copies of the groups are still being made.
 	Loading bool                        `json:"loading,omitempty"`
 	Forks   map[afloat.GroupID]progress `json:"forks,omitempty"`
-	// Rules has the names of the rules of each kind that the program can fork.
+	// Rules has the names of the application's rules, such as its commands, for each kind of state machine that the
+	// program can rehearse.
 	Rules map[string][]string `json:"rules,omitempty"`
 }
 
@@ -72,26 +75,27 @@ type candidate struct {
 	Leads   bool   `json:"leads,omitempty"`
 }
 
-// start names the groups to fork, each with the feature level to try.
+// start names the groups to copy, each with the application level to try on the copy.
 type start struct {
 	Groups   []candidate `json:"groups"`
 	MaxBytes int64       `json:"max_bytes"`
 }
 
-// round asks a host to run its forks further. If Last is set, they also compute checksums of their states.
+// round asks a host to run more of the live log through its copies of groups. If Last is set, the copies also compute
+// checksums of their states.
 type round struct {
 	Spans map[afloat.GroupID]span `json:"spans,omitempty"`
 	Last  bool                    `json:"last,omitempty"`
 }
 
-// span asks a fork to run up to the entry UpTo. Entries after After run at the next feature level. All forks of a group
-// get the same span, so that they can be compared.
+// span asks a trial copy of a group to run up to the entry UpTo. Entries after After run at the next application level.
+// All copies of a group get the same span, so that they can be compared.
 type span struct {
 	After uint64 `json:"after"`
 	UpTo  uint64 `json:"up_to"`
 }
 
-// Serve answers a driver. A new rehearsal ends any earlier one on this host.
+// Serve answers a request from a rehearsal's controller. A new rehearsal ends any earlier one on this host.
 func (s *Stage) Serve(ctx context.Context, req Request) (Reply, error) {
 	if req.Session == 0 {
 		return s.survey(ctx)
@@ -113,7 +117,7 @@ func (s *Stage) Serve(ctx context.Context, req Request) (Reply, error) {
 	return current.run(cmp.Or(req.Round, &round{}))
 }
 
-// Close ends the forks, and deletes their files.
+// Close ends the host's trial copies of groups, and deletes their files.
 func (s *Stage) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

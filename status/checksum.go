@@ -8,8 +8,8 @@ type Checksum struct {
 	State  [32]byte
 	ByKind bool
 	// Results are samples of a running sum over the results of the commands that the replica has run since its state
-	// machine was last opened or restored. They are in log order. Every recent command has a mark, and the marks get
-	// sparser with age. All replicas keep marks for the same entries.
+	// machine was last opened or restored. They are in log order. Every recent command has a sample, and the samples
+	// get sparser with age. All replicas keep samples for the same entries.
 	Results []ResultMark
 }
 

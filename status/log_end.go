@@ -11,11 +11,13 @@ type LogEnd struct {
 	Last  backend.Position
 	// Voters are the group's voters as of Last.
 	Voters []Seated
-	// Proven and Seat are the replica's own, as in [Group].
+	// Proven means that the replica's disk is known to be current. Seat is the position of the log entry that has
+	// recorded its store as the member's.
 	Proven bool
 	Seat   backend.Position
 	Leads  bool
-	// Trusted means that the replica serves, is not on probation, and has not diverged.
+	// Trusted means that the replica serves, is not on a new build's probation, and has not been found to differ from
+	// the other replicas.
 	Trusted bool
 }
 
@@ -30,8 +32,8 @@ type Seated struct {
 // other replica's log at the same instant, or nil for a replica that was not seen.
 //
 // The log has all committed entries if it could have won an election at that instant. That takes a majority of its
-// voters, in both configurations if there are two, that are proven, are on the stores that this log has on record, and
-// have no later log.
+// voters, in both configurations if there are two, whose disks are known to be current, that are on the stores that
+// this log has on record, and that have no later log.
 func (e *LogEnd) HasAllCommitted(endOn func(backend.HostID) *LogEnd) bool {
 	lead := func(absent backend.Role) (votes int) {
 		for _, v := range e.Voters {

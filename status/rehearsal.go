@@ -6,7 +6,7 @@ import "github.com/afloat-raft/afloat/backend"
 // live commands on copies of the groups, both at the live application level and at the next.
 type Rule struct {
 	Name string `json:"name"`
-	// Runs counts how often the rule ran at the next feature level.
+	// Runs counts how often the rule ran at the next application level.
 	Runs int `json:"runs"`
 	// OtherResults counts the runs that gave another answer than at the live level.
 	// OtherEffects counts those that stored, sent or published something else, or that only one of the levels had.
@@ -26,7 +26,7 @@ type Example struct {
 	Next []string `json:"next"`
 }
 
-// Fault is something that fails a rehearsal.
+// Fault is a failure that was found by trying the next application level on copies of live groups.
 type Fault struct {
 	Sort FaultSort `json:"sort"`
 	// Rule is the rule that was running, or "" if that is not known.
@@ -39,10 +39,10 @@ type Fault struct {
 	Detail string          `json:"detail"`
 }
 
-// FaultSort says how a rehearsal's copy of a group, called a fork, has failed.
+// FaultSort says how a copy of a group has failed while the next application level was tried on it.
 type FaultSort string
 
-// These are the sorts of fault that a trial of the next feature level (a rehearsal) can find.
+// These are the sorts of fault that trying the next application level on copies of live groups can find.
 const (
 	Panicked        FaultSort = "panic"
 	Failed          FaultSort = "error"

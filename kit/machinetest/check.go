@@ -90,7 +90,8 @@ func (c *check) begin(trial string) {
 	c.doing = trial
 }
 
-// maxBatch is the largest random batch of commands. maxStride is the most entries between two faults in a trial.
+// maxBatch is the largest random batch of commands. maxStride is the most entries that a replica applies between two
+// injected faults.
 const maxBatch, maxStride = 16, 24
 
 func (c *check) last() int { return len(c.log) - 1 }

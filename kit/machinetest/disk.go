@@ -9,8 +9,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// device is a replica's disk: a real folder and a simulated one. A simulated power cut copies both, as the consistent
-// cut would leave them. The replica does not notice, and is later stopped cleanly. The next replica starts on the copy.
+// device is a replica's disk: a real folder and a simulated one. A simulated power cut copies both, as the loss of
+// power would leave them. The replica does not notice, and is later stopped cleanly. The next replica starts on the
+// copy.
 type device struct {
 	dir string
 	// memory is the simulated disk. Each change to it counts as a step. A storage engine may make changes on goroutines
@@ -44,7 +45,7 @@ func (c *check) newDisk() *device {
 	return c.mount(dir, memory)
 }
 
-// putBack makes a device from an image. The replica that ran on the original device must have stopped.
+// putBack makes a disk from a saved image of one. The replica that ran on the original disk must have stopped.
 func (c *check) putBack(i image) *device {
 	must("copying a folder", i.err)
 	if i.copied != "" {

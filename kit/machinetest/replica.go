@@ -13,7 +13,8 @@ import (
 
 const group afloat.GroupID = 1
 
-// stampAt returns a fake stamp from which the entry's index can be read back.
+// stampAt returns a fake [afloat.Stamp], the label that a state machine stores with its files, from which the entry's
+// index can be read back.
 func stampAt(index int) (s afloat.Stamp) {
 	for i := range s {
 		s[i] = byte(index + i)
