@@ -14,8 +14,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// This file is the canonical form of a whole backend as one stream, which is
-// also the backup format. It is frozen: see docs/internals/formats/canonical.md.
+// This file encodes the whole content of a backend as one stream that does not depend on the engine (the canonical
+// form), which is also the backup format. The encoding must never change: see docs/internals/formats/canonical.md.
 
 const (
 	streamMagic = "AFLOATC1"

@@ -8,8 +8,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// This file is the one byte encoding of the canonical form. It is frozen: see
-// docs/internals/formats/canonical.md. Every number is an unsigned varint.
+// This file encodes entries, states and snapshot headers as bytes that do not depend on the storage engine (the
+// canonical form). The encoding must never change: see docs/internals/formats/canonical.md. Every number is an unsigned
+// varint.
 
 // AppendLevel appends l's canonical bytes.
 func AppendLevel(b []byte, l Level) []byte {
@@ -45,7 +46,7 @@ func AppendMembership(b []byte, ms Membership) []byte {
 	return b
 }
 
-// thinBit is added to the size of a thin snapshot.
+// thinBit is set in the encoded size of a snapshot that omits the application's state ([Snapshot.Thin]).
 const thinBit = 1 << 63
 
 // AppendSnapshot appends the canonical bytes of a snapshot's header.

@@ -24,22 +24,23 @@ type BudgetOptions struct {
 }
 
 const (
-	// budgetWindow is how often the rate is set.
+	// budgetWindow is how often the rate limit of bulk I/O is adjusted.
 	budgetWindow = 100 * time.Millisecond
-	// budgetHeadroom is the default cap, above the floor.
+	// budgetHeadroom is how far, in bytes a second, the rate of bulk I/O may by default rise above its minimum.
 	budgetHeadroom = 256 << 20
-	// firstStep is the least by which the rate rises in a window while no limit is known. With steps of only a
-	// twentieth of the floor, a newly started host needs 5 s to reach the rate of a 100 MiB/s disk.
+	// firstStep is the least by which the rate of bulk I/O rises at each adjustment while no limit of the disk is
+	// known. With steps of only a twentieth of the minimum rate, a newly started host needs 5 s to reach the rate of a
+	// 100 MiB/s disk.
 	firstStep = 2 << 20
 	// sameRate is how close two rates must be, as a ratio, for slow syncs at both to confirm a limit of the disk.
 	sameRate = 0.9
-	// Near a confirmed limit, a rate of probeRate rises in each window by probeStep for each second since the last
-	// harm. A higher rate rises by proportionally less.
+	// Near a confirmed limit of the disk, a bulk rate of probeRate rises at each adjustment by probeStep for each
+	// second since the log's syncs were last too slow. A higher rate rises by proportionally less.
 	probeStep, probeRate = 96 << 10, 32 << 20
-	// mirroredFactor is how many bytes of bulk I/O each byte of log causes while there is a mirror: its share of a
-	// snapshot, its copy in the mirror, and reading both back. If the budget allowed less, that work would fall behind
-	// without bound. Without a mirror only the snapshot remains, and a higher floor would just let snapshots stall the
-	// log.
+	// mirroredFactor is how many bytes of bulk I/O each byte of log causes while the store is copied to a second
+	// backend: its share of a snapshot, its second copy, and reading both back. If the minimum rate allowed less, that
+	// work would fall behind without bound. With one backend only the snapshot remains, and a higher minimum would just
+	// let snapshots stall the log.
 	mirroredFactor = 4
 )
 
@@ -66,21 +67,22 @@ type Budget struct {
 	// waits until everything charged before it is paid, so callers are served in order.
 	charged, paid float64
 	paidAt        time.Duration
-	// prepaid counts the bytes that SpendOnLog has charged, and that the log has not synced yet.
+	// prepaid counts the bytes of bulk work that SpendOnLog has charged, and that the log has not synced yet. They are
+	// left out of the log's measured rate.
 	prepaid int
 	// hurrying counts the calls of Hurry that have not been ended.
 	hurrying int
 
 	// rate is what bulk work may use. logRate and bulkRate are the measured averages. All are in bytes a second.
 	rate, logRate, bulkRate float64
-	// ceiling is the bulk rate at the last harm, or 0, and harmedAt is the time of that harm. confirmed means that the
-	// previous harm came at about the same rate.
+	// ceiling is the bulk rate at which the log's syncs were last too slow, or 0, and harmedAt is when that was.
+	// confirmed means that the previous slowdown came at about the same rate.
 	ceiling   float64
 	harmedAt  time.Duration
 	confirmed bool
 
 	// resting is the sync latency, in seconds, while there is no bulk work. noise is the length of the stalls that
-	// occur whatever the rate, and so do not count as harm.
+	// occur whatever the rate, and so are not blamed on bulk work.
 	resting, noise float64
 	// calm says that the last window's syncs were about as quick as at rest.
 	calm bool
@@ -128,7 +130,7 @@ func (b *Budget) Enforce(sleep func(time.Duration)) {
 	b.rate, b.window = b.clamp(0), window{start: b.now()}
 }
 
-// SetMirrored says whether the log is being copied to a mirror, which raises the floor.
+// SetMirrored says whether the log is being copied to a second backend, which raises the minimum rate of bulk work.
 func (b *Budget) SetMirrored(mirrored bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -201,7 +203,7 @@ func (b *Budget) Hurried() bool {
 }
 
 // SpendOnLog is like Spend, for bulk work that is about to be written to the log. Those bytes are left out of the log's
-// measured rate, since they would otherwise raise the floor of their own rate.
+// measured rate. That rate is added to the minimum for bulk work, so they would otherwise raise their own limit.
 func (b *Budget) SpendOnLog(bytes int) {
 	b.Spend(bytes)
 	b.mu.Lock()
@@ -256,8 +258,9 @@ func (b *Budget) advance() time.Duration {
 	return now
 }
 
-// idle reports whether bulk work may run unpaced, because the log has not synced for a whole window. Unpaced work could
-// use up a quota between the writes of a light load, so idle is false for a minute after any harm.
+// idle reports whether bulk work may run without a rate limit, because the log has not synced for a whole window. Such
+// work could use up a disk quota between the writes of a light load, so idle is false for a minute after the log's
+// syncs were last too slow.
 func (b *Budget) idle(now time.Duration) bool {
 	return !b.syncing && now-b.syncStarted > budgetWindow && b.options.MaxBytesPerSecond == 0 && (b.ceiling == 0 || now-b.harmedAt > time.Minute)
 }
@@ -270,8 +273,8 @@ func (b *Budget) tolerated() float64 { return max(b.nearResting(), b.noise) }
 
 func (b *Budget) nearResting() float64 { return 2*b.resting + b.options.Slack.Seconds() }
 
-// learn updates the resting latency and the noise from one window's latency. At the floor, bulk work cannot be slowed
-// any further, so the latency then counts as the disk's own.
+// learn updates the disk's resting latency and its background noise from one window's latency. atFloor says that bulk
+// work is at its minimum rate and cannot be slowed any further, so the latency then counts as the disk's own.
 func (b *Budget) learn(latency float64, atFloor bool) {
 	switch {
 	case b.resting == 0:
@@ -279,9 +282,10 @@ func (b *Budget) learn(latency float64, atFloor bool) {
 	case latency < b.resting || atFloor:
 		b.resting += 0.05 * (latency - b.resting)
 	}
-	// A stall that occurs although bulk work has been cut twice, or to the floor, is not caused by that work. It counts
-	// as noise only if the previous window was calm. Stalls in consecutive windows may come from another budget that
-	// tolerates more, and budgets that learned those as noise would outbid each other without end.
+	// A stall that occurs although the bulk rate has been cut twice, or to its minimum, is not caused by bulk work. It
+	// counts as noise only if the previous window had no stall. Stalls in consecutive windows may come from another
+	// process's rate limiter that tolerates more, and limiters that learned those as noise would outbid each other
+	// without end.
 	b.noise *= 0.998
 	if b.calm && latency > b.tolerated() && b.rate <= max(0.6*b.ceiling, 1.05*b.clamp(0)) {
 		b.noise = 1.5 * b.tolerated()

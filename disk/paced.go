@@ -27,8 +27,8 @@ const (
 	PaceAll
 )
 
-// Paced returns a view of fsys whose I/O waits for the budget. It calls pacing
-// at each operation, so that one open backend can change from mirror to authority.
+// Paced returns a view of fsys whose I/O is rate-limited by budget. It calls pacing at each operation, so that the
+// limit can be lifted from an open backend when that becomes the store's primary.
 func Paced(fsys FS, budget *Budget, pacing func() Pacing) FS {
 	if budget.options.Off {
 		return fsys
@@ -140,8 +140,8 @@ func (f *pacedFile) makeWay(bytes int) error {
 }
 
 // Sync waits for the budget after syncing, since waiting first would leave dirty pages in the cache for longer. A
-// failure is returned without that wait. Otherwise a mirror whose compaction has failed could be made the authority
-// meanwhile.
+// failure is returned without that wait. Otherwise the store could meanwhile switch to a backend whose compaction has
+// failed.
 func (f *pacedFile) Sync() error {
 	err := f.sync()
 	if err == nil {

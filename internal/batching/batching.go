@@ -32,7 +32,7 @@ const (
 
 // Host is what the batchers of one host share, as its shards share its disk and its processors. The zero value is ready.
 type Host struct {
-	// calmFrom is an atomic copy of spellEnd, the time at which batching stops. With it, a host that is not batching
+	// calmFrom is the time at which batching stops, as an atomic copy of spellEnd. With it, a host that is not batching
 	// takes no lock.
 	calmFrom atomic.Int64
 
@@ -49,12 +49,13 @@ func (h *Host) unlock() {
 	h.mu.Unlock()
 }
 
-// Batcher decides for one shard, and belongs to one goroutine. All of a host's batchers must be given the times of one clock.
+// Batcher decides when one event loop (shard) releases its waiting requests, and belongs to that loop's goroutine. All
+// of a host's batchers must be given the times of one clock.
 type Batcher struct {
 	host  *Host
 	now   time.Duration
 	peers int
-	// holding means that requests are waiting for the end of the period that began at heldIn.
+	// holding means that requests are waiting for the end of the batching period that began at heldIn.
 	holding bool
 	heldIn  time.Duration
 	// writtenAt is when writes were last released, and requestAt when a request last arrived or was committed.
@@ -172,7 +173,8 @@ func (b *Batcher) SyncDelay(bytes int) time.Duration {
 	h.mu.Lock()
 	defer h.unlock()
 	if b.now > h.syncAt {
-		// The first sync of a period waits for the peers' batches that will follow.
+		// The first sync of a batching period is delayed a little, so that it also covers the peers' batches that will
+		// follow.
 		period := h.period(b.now)
 		h.syncAt, h.syncBytes = max(b.now, h.syncAt+period, h.periodAt+period/8), 0
 	}

@@ -3,37 +3,42 @@ package batching
 import "time"
 
 const (
-	// A spell of batching begins with firstPeriod, which rises to maxPeriod if the stalls go on.
+	// When stalls make the host start batching, it releases requests once in each firstPeriod. That rises to maxPeriod
+	// if the stalls go on.
 	firstPeriod, maxPeriod = 4 * time.Millisecond, 8 * time.Millisecond
-	// If stalls still fill over direShare of the time at maxPeriod, direPeriod is tried. That is the longest that a
-	// request waits.
+	// If stalls still fill over direShare of the time at the usual longest batching period (maxPeriod), direPeriod is
+	// tried. That is the longest that a request waits.
 	direPeriod, direShare = 16 * time.Millisecond, 0.2
 
 	// A wait is a stall if it is longer than twice the usual one, and minStall more.
 	minStall = 10 * time.Millisecond
-	// Stalls add their length to a debt, which shrinks by 1/payoff of the time that passes.
+	// The decision to batch rests on a leaky bucket, the debt. Each stall adds its length to it, and it drains by
+	// 1/payoff of the time that passes.
 	payoff = 100
-	// Stalls add at most maxDebtAtOnce in each debtWindow, so that one long pause, such as an election, does not start
-	// batching.
+	// At most maxDebtAtOnce of stall time is counted in each debtWindow, so that one long pause, such as an election,
+	// does not start batching.
 	debtWindow, maxDebtAtOnce = 250 * time.Millisecond, 25 * time.Millisecond
-	// beginningDebt begins a spell of batching, doublingDebt doubles its period, and prolongingDebt keeps it up.
+	// These are thresholds of accumulated stall time. beginningDebt starts batching, doublingDebt doubles the batching
+	// period, and prolongingDebt keeps batching on.
 	beginningDebt, doublingDebt, prolongingDebt = 4 * maxDebtAtOnce, maxDebtAtOnce + minStall, 2*maxDebtAtOnce + minStall
-	// Each spell whose stalls do not return doubles the debt that begins the next, up to mostBeginningDebt.
+	// If stalls do not return when batching stops, batching may have been needless. So the stall time that it takes to
+	// start batching again is doubled, up to mostBeginningDebt.
 	mostBeginningDebt = 4 * beginningDebt
 
-	// A spell keeps its full period for a time, the hold. The period then shrinks to zero over half that time: the
-	// slower it shrinks, the shorter the first stall under a quota. The probe, in which the host watches for stalls to
-	// return, lasts for the shrinking and watchTime more.
+	// watchTime is how long the host watches for stalls to return after it has stopped batching. Batching keeps its
+	// full period for a time (the hold). The period then shrinks to zero over half that time: the slower it shrinks,
+	// the shorter the first stall under a quota. The host watches (the probe) during the shrinking too.
 	watchTime = 2 * time.Second
-	// A relapse is a probe in which stalls fill over relapseFactor times as large a share of the time as they did in
-	// the hold. Only a relapse makes the next hold longer, by holdGrowth, from firstHold up to maxHold.
+	// The host batches at its full period for firstHold, and then tries to stop. If stalls then fill over relapseFactor
+	// times as large a share of the time as they did while it batched, it next batches for holdGrowth times as long, up
+	// to maxHold. Nothing else lengthens that time.
 	firstHold, maxHold, holdGrowth, relapseFactor = 1500 * time.Millisecond, 12 * time.Second, 4, 4
 
-	// If stalls go on during a hold, batching is evaluated after trialTime. It ends unless it has reduced the stalls to
-	// less than curedShare of what they were.
+	// If stalls go on while the host batches, batching is evaluated after trialTime. It ends unless it has reduced the
+	// stalls to less than curedShare of what they were.
 	trialTime, curedShare = 3 * time.Second, 0.75
-	// memory is how long the outcome of a spell affects the next. quietTime is how long batching stays off after the
-	// clients were found to wait for their answers.
+	// memory is how long the outcome of one stretch of batching affects the next. quietTime is how long batching stays
+	// off after the clients were found to wait for their answers before they send more.
 	memory, quietTime = 160 * time.Second, 10 * time.Second
 
 	// Batching is useless if fewer than one request in minLateShare, out of arrivalsToJudge, arrives in the second half
@@ -53,23 +58,24 @@ type scarcity struct {
 	windowEnd    time.Duration
 	windowDebt   time.Duration // how much has been added in this window
 
-	// The period is fullPeriod until holdEnd, and then shrinks to zero at spellEnd. The probe lasts from holdEnd to
-	// probeEnd.
+	// The batching period is fullPeriod for the time hold, until holdEnd, and then shrinks to zero at spellEnd. From
+	// holdEnd to probeEnd the host watches whether stalls return.
 	fullPeriod, hold, holdEnd, spellEnd, probeEnd time.Duration
 
-	// unbatched, held and probed measure the stalls before the spell, during the hold and during the probe. unbatched
-	// starts when the debt begins to grow.
+	// unbatched, held and probed measure the stalls before batching began, while it had its full period, and while the
+	// host tries to stop it. unbatched starts when stall time begins to accumulate.
 	unbatched, held, probed sample
 	unbatchedShare          float64
 	// incurableShare is the share of time that stalls filled the last time that batching failed to reduce them. It
 	// applies until incurableUntil.
 	incurableShare float64
 	incurableUntil time.Duration
-	// If the last spell had no relapse, it may have been needless. So until doubtedUntil a new spell needs the higher
-	// debt doubtedDebt.
+	// If stalls did not return when batching last stopped, it may have been needless. So until doubtedUntil, batching
+	// starts only at the higher stall time doubtedDebt.
 	doubtedDebt, doubtedUntil time.Duration
 
-	// quietUntil is when a spell may begin again, after the clients were found to wait for their answers.
+	// quietUntil is when batching may begin again, after the clients were found to wait for their answers before they
+	// send more.
 	quietUntil             time.Duration
 	arrivals, lateArrivals int
 }
@@ -81,7 +87,7 @@ func (s sample) share(until time.Duration) float64 {
 	return float64(s.stalled) / float64(max(until-s.from, debtWindow))
 }
 
-// period returns the current batching period, which is 0 outside a spell.
+// period returns the current batching period, which is 0 while the host is not batching.
 func (s *scarcity) period(now time.Duration) time.Duration {
 	if now >= s.spellEnd {
 		return 0
@@ -90,7 +96,7 @@ func (s *scarcity) period(now time.Duration) time.Duration {
 }
 
 // noteStall records a stall that has just ended. felt says that there were recent requests. Otherwise the stall is put
-// down to temporary work, such as creating or restarting very many groups, and does not lengthen the hold.
+// down to temporary work, such as creating or restarting very many groups, and does not make batching last longer.
 func (s *scarcity) noteStall(now, took time.Duration, felt bool) {
 	if now < s.quietUntil || now < s.stalledUntil {
 		return
@@ -152,8 +158,8 @@ func (s *scarcity) beginSpell(now time.Duration) {
 	s.holdUntil(now + firstHold)
 }
 
-// prolong extends the hold after a stall that batching has not prevented. Such stalls may come from a neighbour, so
-// they extend a hold only up to trialTime, unless they keep coming.
+// prolong keeps batching on for longer, after a stall that batching has not prevented. Such stalls may come from a
+// noisy neighbour, so they extend it only up to trialTime, unless they keep coming.
 func (s *scarcity) prolong(now time.Duration) {
 	if s.debt >= doublingDebt {
 		s.fullPeriod = max(s.fullPeriod, maxPeriod)
@@ -182,8 +188,8 @@ func (s *scarcity) endSpell(now time.Duration) {
 	s.holdEnd, s.spellEnd, s.probeEnd, s.debt = now, now, now, 0
 }
 
-// noteArrivals records requests that arrived intoPeriod after the current period began. It ends the spell if too few
-// arrive late in their period.
+// noteArrivals records requests that arrived intoPeriod after the current batching period began. If too few arrive late
+// in their period, the clients are waiting for their answers, and it stops batching.
 func (s *scarcity) noteArrivals(now, intoPeriod time.Duration, requests int) {
 	if s.period(now) < s.fullPeriod {
 		return

@@ -28,15 +28,15 @@ type Engine struct {
 	gate sync.RWMutex
 }
 
-// New returns an engine on files, and sets files.Fuse and files.Scheduler.
+// New returns an engine on files, and gives files its guard against failed writes (Fuse) and its compaction Scheduler.
 func New(files *Files, log *slog.Logger) *Engine {
 	files.Fuse, files.Scheduler = NewFuse(), newScheduler()
 	return &Engine{Files: files, log: log}
 }
 
 // Options returns the options that every database needs. The caller adds its sizes, and listeners for DataCorruption
-// and BackgroundError. Pebble's default for DataCorruption ends the process. The listener for BackgroundError must blow
-// the fuse (which stops all writes after a failure) or remove the cause, since Pebble retries at once.
+// and BackgroundError. Pebble's default for DataCorruption ends the process. The listener for BackgroundError must cut
+// Pebble off from the disk ([Fuse]) or remove the cause, since Pebble retries at once.
 func (e *Engine) Options() *pebble.Options {
 	files := e.Files
 	o := &pebble.Options{
@@ -69,8 +69,8 @@ func (e *Engine) Open(o *pebble.Options) (db *pebble.DB, err error) {
 	return db, err
 }
 
-// Use runs f, which may call Pebble, unless the fuse has blown. Since Pebble is
-// not told of failed writes, f's success counts only if the fuse still holds.
+// Use runs f, which may call Pebble, unless Pebble has been cut off from the disk ([Fuse]). Failed writes are hidden
+// from Pebble, so f's success counts only if it has still not been cut off afterwards.
 func (e *Engine) Use(f func() error) (err error) {
 	e.gate.RLock()
 	defer e.gate.RUnlock()
@@ -94,7 +94,8 @@ func (e *Engine) Use(f func() error) (err error) {
 	return f()
 }
 
-// Watch runs the scheduler until the fuse blows. It calls measured whenever the tree has changed.
+// Watch runs the compaction scheduler until Pebble is cut off from the disk, by a failure or for closing. It calls
+// measured whenever the LSM tree has changed.
 func (e *Engine) Watch(db *pebble.DB, measured func(*pebble.Metrics)) {
 	for fuse, scheduler := e.Files.Fuse, e.Files.Scheduler; fuse.Cause() == nil; {
 		_ = e.Use(func() error {
@@ -110,9 +111,9 @@ func (e *Engine) Watch(db *pebble.DB, measured func(*pebble.Metrics)) {
 	}
 }
 
-// Close closes the database, which may be nil, and all its files. The fuse (which stops all writes after a failure)
-// must have blown, and Watch must have returned. So the files are left as if the process had been killed. That avoids
-// waiting for compactions, and makes every Open take the same recovery path.
+// Close closes the database, which may be nil, and all its files. Pebble must already be cut off from the disk
+// ([Fuse]), and Watch must have returned. So the files are left as if the process had been killed. That avoids waiting
+// for compactions, and makes every Open take the same recovery path.
 func (e *Engine) Close(db *pebble.DB) {
 	e.gate.Lock()
 	defer e.gate.Unlock()
@@ -140,6 +141,6 @@ func (l logger) Errorf(format string, args ...any) {
 	l.log.Warn("pebble: " + fmt.Sprintf(format, args...))
 }
 
-// Fatalf must not return. No I/O error leads here, because of the fuse (which stops all writes after a failure), so
-// Pebble has found a bug of its own.
+// Fatalf must not return. Failed writes are hidden from Pebble ([Fuse]), so no I/O error leads here, and Pebble has
+// found a bug of its own.
 func (l logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -15,8 +15,9 @@ import (
 // File is one of Pebble's open files.
 type File struct {
 	Name string
-	// Direct is the unpaced handle, and is nil if the file was not created because the fuse (which stops all writes
-	// after a failure) has blown. paced is a second handle, opened through Bulk when it is first needed.
+	// Direct is the handle without a rate limit. It is nil if the file was not created because Pebble had been cut off
+	// from the disk ([Fuse]). paced is a second, rate-limited handle, opened through Files.Bulk when it is first
+	// needed.
 	Direct, paced disk.File
 	Size          int64 // when it was opened, which is when Pebble asks
 	Offset        int64 // of the next Read or Write
@@ -28,7 +29,8 @@ type File struct {
 // Compacted reports whether a compaction is writing the file.
 func (f *File) Compacted() bool { return f.compacted.Load() }
 
-// BeginPaced reports whether the file's next write is to go to Bulk. If so, EndPaced must follow that.
+// BeginPaced reports whether the file's next write should be rate-limited, which holds for a compaction that is not
+// urgent. If so, the caller must call EndPaced after the write.
 func (f *File) BeginPaced() bool {
 	paced := f.Compacted() && !f.files.Scheduler.urgent()
 	if paced {
@@ -40,9 +42,9 @@ func (f *File) BeginPaced() bool {
 // EndPaced follows a call of BeginPaced that has returned true.
 func (f *File) EndPaced() { f.files.Scheduler.paced.Add(-1) }
 
-// change runs a write or a sync through the fuse (which stops all writes after a failure). It chooses between the paced
-// and the direct handle for each call, since a compaction can become urgent midway. repeatable says that the call may
-// be retried, which is true of a write but not of a sync.
+// change runs a write or a sync, unless an earlier one has failed, and hides its failure from Pebble ([Fuse]). It
+// chooses between the rate-limited and the direct handle for each call, since a compaction can become urgent midway.
+// repeatable says that the call may be retried, which is true of a write but not of a sync.
 func (f *File) change(repeatable bool, do func(disk.File) error) {
 	f.files.Fuse.Change(func() (err error) {
 		if !f.BeginPaced() {
@@ -54,8 +56,8 @@ func (f *File) change(repeatable bool, do func(disk.File) error) {
 				return err
 			}
 		}
-		// When the disk is nearly full, Bulk refuses writes before FS does. A failure here would blow the fuse, so the
-		// write is retried through FS.
+		// When the disk is nearly full, the rate-limited handle refuses writes before the direct one does. A failure
+		// here would stop the database for good, so the write is retried through the direct handle.
 		if err = do(f.paced); disk.OutOfSpace(err) && repeatable {
 			return do(f.Direct)
 		}
@@ -93,7 +95,7 @@ func (f *File) CloseHandles() {
 	}
 }
 
-// The rest implements [vfs.File].
+// Write and the methods below it implement [vfs.File].
 
 func (f *File) Write(p []byte) (int, error) {
 	f.Offset += int64(len(p))
@@ -115,7 +117,7 @@ func (f *File) Sync() error {
 
 func (f *File) Read(p []byte) (int, error) { return f.ReadNext(f, p) }
 
-// ReadAt fails once the fuse has blown, which ends compactions early.
+// ReadAt fails once Pebble has been cut off from the disk ([Fuse]), which ends compactions early.
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 	if err := f.files.Fuse.Cause(); err != nil {
 		return 0, ReadError{err}

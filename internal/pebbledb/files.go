@@ -14,9 +14,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Files is the file system that Pebble sees: one folder, which must exist. All changes pass through the fuse (which
-// stops all writes after a failure). I/O that a write may have to wait for uses FS, and the rest uses the rate-limited
-// Bulk.
+// Files is the file system that Pebble sees: one folder, which must exist. The first failed change cuts Pebble off from
+// the disk ([Fuse]). I/O that a write may have to wait for uses FS, and all other I/O uses the rate-limited Bulk.
 type Files struct {
 	Dir      string
 	FS, Bulk disk.FS
@@ -26,7 +25,7 @@ type Files struct {
 	// OnRefusal, unless nil, is called with the error of each read that fails.
 	OnRefusal func(error)
 
-	// [New] sets these.
+	// [New] sets Fuse and Scheduler.
 	Fuse      *Fuse
 	Scheduler *Scheduler
 
@@ -94,7 +93,8 @@ func (fsys *Files) created(name, reason string) {
 	}
 }
 
-// CreateFile is like Create, for a caller that calls Track itself. A failure blows the fuse.
+// CreateFile is like Create, for a caller that calls Track itself. A failure is not returned, but cuts Pebble off from
+// the disk ([Fuse]).
 func (fsys *Files) CreateFile(name string) *File {
 	fsys.orderNames(name)
 	f := &File{Name: name, files: fsys}
@@ -160,7 +160,7 @@ func (fsys *Files) RemoveWith(name, companion string) {
 	})
 }
 
-// The rest implements [vfs.FS].
+// Create and the methods below it implement [vfs.FS].
 
 func (fsys *Files) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	f := fsys.CreateFile(name)
@@ -195,8 +195,8 @@ func (fsys *Files) Rename(oldname, newname string) error {
 	return nil
 }
 
-// List blows the fuse rather than fail. Pebble's opening lists the folder after
-// it has started goroutines, and on an error frees what they are still using.
+// List never returns an error to Pebble: a failure cuts Pebble off from the disk instead ([Fuse]). Pebble's opening
+// lists the folder after it has started goroutines, and on an error frees what they are still using.
 func (fsys *Files) List(dir string) (names []string, _ error) {
 	list, err := fsys.FS.List(dir)
 	if err != nil {

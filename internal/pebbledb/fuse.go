@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// ErrFailedWrite matches the error from [Fuse.Cause] if a failed write has blown the fuse.
+// ErrFailedWrite matches the error from [Fuse.Cause] if Pebble was cut off from the disk because a write failed.
 var ErrFailedWrite = errors.New("pebble has stopped after a failed write")
 
 // Fuse cuts Pebble off from the disk at the first failed write.
@@ -27,7 +27,7 @@ type Fuse struct {
 	panicked atomic.Bool
 }
 
-// NewFuse returns a fuse (which stops all writes after a failure) that has not blown.
+// NewFuse returns a Fuse that lets Pebble's writes reach the disk until one fails.
 func NewFuse() *Fuse {
 	f := new(Fuse)
 	f.Context, f.Blow = context.WithCancelCause(context.Background())
@@ -37,7 +37,7 @@ func NewFuse() *Fuse {
 // Panicked reports whether Pebble has panicked, and was abandoned.
 func (f *Fuse) Panicked() bool { return f.panicked.Load() }
 
-// Cause returns why the fuse blew, or nil while it holds.
+// Cause returns why Pebble was cut off from the disk, or nil if it has not been.
 func (f *Fuse) Cause() error {
 	if f.Err() == nil { // which, unlike context.Cause, takes no lock
 		return nil
@@ -45,7 +45,8 @@ func (f *Fuse) Cause() error {
 	return context.Cause(f.Context)
 }
 
-// Change runs do, which changes the disk, unless the fuse has blown. If do fails, the fuse blows.
+// Change runs do, which changes the disk, unless Pebble has been cut off from the disk. If do fails, Pebble is cut off
+// from then on.
 func (f *Fuse) Change(do func() error) {
 	if f.Cause() != nil {
 		return

@@ -8,11 +8,11 @@ import (
 
 // These are thresholds for the depth of level 0, which is how many of its tables overlap at one key.
 const (
-	// compactDepth is where Pebble compacts level 0.
+	// compactDepth is the number of overlapping tables in level 0 at which Pebble compacts that level.
 	compactDepth = 4
-	// urgentDepth is where compactions are no longer paced.
+	// urgentDepth is the number of overlapping tables in level 0 at which compactions are no longer rate-limited.
 	urgentDepth = 10
-	// StopDepth is where writes wait for compactions.
+	// StopDepth is the number of overlapping tables in level 0 at which writes wait for compactions.
 	StopDepth = 24
 )
 
@@ -56,7 +56,7 @@ func (s *Scheduler) Start() {
 }
 
 // step records the depth of level 0, and starts the compactions that are due. Only Engine.Watch calls it, so no
-// compaction starts once the fuse (which stops all writes after a failure) has blown.
+// compaction starts once Pebble has been cut off from the disk.
 func (s *Scheduler) step(m *pebble.Metrics) {
 	// This is the measure by which Pebble picks compactions, so a write never waits for one that will not come.
 	s.depth.Store(int64(m.Levels[0].FillFactor * compactDepth))
@@ -90,9 +90,9 @@ func (s *Scheduler) AwaitRoom(stop <-chan struct{}) {
 	}
 }
 
-// The rest is called by Pebble, often with its own lock held.
+// Pebble calls the methods below, often with its own lock held.
 
-// TrySchedule always says "later", which leaves the compaction waiting for step.
+// TrySchedule always declines, so that the compaction waits until [Scheduler.step] starts it.
 func (s *Scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	signal(s.stale)
 	return false, nil
@@ -104,7 +104,8 @@ func (s *Scheduler) Done() {
 	signal(s.stale)
 }
 
-// UpdateGetAllowedWithoutPermission follows every flush.
+// UpdateGetAllowedWithoutPermission is called by Pebble after every flush, and makes the scheduler look at the tree
+// again.
 func (s *Scheduler) UpdateGetAllowedWithoutPermission() { signal(s.stale) }
 
 // Register tells the scheduler of its database.

@@ -7,20 +7,20 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// maxAncestors bounds an Ancestry.
+// maxAncestors is how many of a store's latest starts an Ancestry identifies.
 const maxAncestors = 64
 
-// Ancestry identifies the latest runs that have led to a point, so that an old copy can tell where its history diverged
-// from the other disk's. The zero Ancestry says nothing.
+// Ancestry identifies the latest starts (runs) of a store that have led to a reported position, so that an old copy of
+// the disk can tell where its history diverged from the newer disk's. The zero Ancestry says nothing.
 type Ancestry struct {
-	// hashes has a two-byte hash for each of those runs. After a collision, a run is merely taken for one that both
-	// disks share.
+	// hashes has a two-byte hash of the id of each of the store's latest starts. After a collision, a start is merely
+	// taken for one that both disks share.
 	hashes string
-	// since is a generation before which each run that is not in hashes began.
+	// since is a value of [Point.Generation] before which each start that is not in hashes happened.
 	since uint64
 }
 
-// Ancestry returns the ancestry of the points of the last run.
+// Ancestry returns the summary of the store's latest starts that goes with each position reported since the last one.
 func (h History) Ancestry() Ancestry {
 	first := max(0, len(h.ends)+1-maxAncestors)
 	hashes := appendHash(nil, h.last)
@@ -32,8 +32,8 @@ func (h History) Ancestry() Ancestry {
 
 func appendHash(b []byte, run uint64) []byte { return binary.LittleEndian.AppendUint16(b, uint16(run)) }
 
-// beganAt returns the generation that the disk had when run i began. The runs are numbered as in ends, and the last run
-// follows those.
+// beganAt returns the disk's [Point.Generation] at the store's start number i. The starts are numbered as in h.ends,
+// and the latest follows those.
 func (h History) beganAt(i int) uint64 {
 	if i == 0 {
 		return h.forgotten.Generation
@@ -41,8 +41,8 @@ func (h History) beganAt(i int) uint64 {
 	return h.ends[i-1].Generation
 }
 
-// FollowsFork reports whether run, one of this disk's runs, is known to have begun after this disk diverged from the
-// disk that reported p.
+// FollowsFork reports whether run, the id of one of this store's starts, is known to have come after this disk diverged
+// from the copy that reported the position p.
 func (h History) FollowsFork(run uint64, p Point) bool {
 	i := slices.IndexFunc(h.ends, func(end Point) bool { return end.Run == run })
 	if run == h.last {

@@ -6,25 +6,25 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// maxRuns bounds a History.
+// maxRuns is how many of a store's starts a History lists.
 const maxRuns = 4096
 
-// History says which runs have led to a disk, and how much of each the disk holds. The zero History covers no point.
+// History lists the runs of a store, each from one start to the next stop, that have led to this disk, and how much of
+// each the disk holds. The zero History covers no position.
 type History struct {
-	// last is the most recent run. Where it ended is known only at the next start.
+	// last is the id of the store's most recent start. How far the store came after it is known only at the next start.
 	last uint64
-	// ends has the end of each earlier run, oldest first, without the store's id.
+	// ends has the position that the store reached after each earlier start, oldest first, without the store's id.
 	ends []Point
-	// forgotten is where the disk stood after the runs that are not listed.
+	// forgotten is the position that the disk had reached before the first listed start.
 	forgotten Point
 }
 
-// Forgotten returns the history of a disk that has reached upTo through runs that are not known.
+// Forgotten returns the history of a disk that has reached the position upTo, and whose earlier starts are not known.
 func Forgotten(upTo Point) History { return History{forgotten: upTo} }
 
-// Begin returns the history with one more run, which found the disk at the given generation and sequence.
-//
-// The runs of a build that keeps no history count as a part of the run before them.
+// Begin returns the history with one more start of the store, whose id is run, and which found the disk at the given
+// generation and sequence. The starts of a build that keeps no history count as a part of the start before them.
 func (h History) Begin(run, generation, sequence uint64) History {
 	if h.last != 0 {
 		h.ends = append(slices.Clip(h.ends), Point{Run: h.last, Generation: generation, Sequence: sequence})
@@ -36,12 +36,12 @@ func (h History) Begin(run, generation, sequence uint64) History {
 	return h
 }
 
-// Has reports whether a run is listed.
+// Has reports whether the store's start with the id run is listed.
 func (h History) Has(run uint64) bool {
 	return run == h.last || slices.ContainsFunc(h.ends, func(end Point) bool { return end.Run == run })
 }
 
-// IsNew reports whether no run is listed before the last.
+// IsNew reports whether no start of the store is listed before the latest.
 func (h History) IsNew() bool { return len(h.ends) == 0 }
 
 // Covers reports whether the disk may hold everything that its store had at point p. If not, the disk is an old copy.

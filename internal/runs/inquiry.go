@@ -8,8 +8,8 @@ import (
 
 // Answer is a host's reply to another host that has just started, and asks whether its disk is old.
 type Answer struct {
-	// Notes are the answering host's notes of the asker's stores. Hosts is how many hosts it knows, including itself
-	// and the retired ones, or 0 if it does not say.
+	// Notes are the answering host's records of how far each of the asker's stores has come. Hosts is how many hosts it
+	// knows, including itself and the retired ones, or 0 if it does not say.
 	Notes []Point
 	Hosts int
 }
@@ -21,16 +21,16 @@ type HostAnswer struct {
 }
 
 // RanOnAnother reports whether the asking host was last seen running on a store other than the given one. That other
-// store may have made a fence in this store's place.
+// store may have had its own position recorded by the fleet (a fence: see [FenceSize]) in this store's place.
 func (a Answer) RanOnAnother(store uint64) bool {
 	return len(a.Notes) > 0 && a.Notes[len(a.Notes)-1].Store != store
 }
 
-// Start is what a starting host knows when it begins its inquiry.
+// Start is what a starting host knows when it begins to ask the other hosts whether its disk is an old copy.
 type Start struct {
 	Host  backend.HostID
 	Store uint64
-	// Known are the other hosts, and Roster those that the disk has on record, if any. Both are sorted.
+	// Known lists the other hosts, and Roster lists those that the disk has on record, if any. Both are sorted.
 	Known, Roster []backend.HostID
 	// Peers are the members of the host's groups.
 	Peers map[backend.HostID]bool
@@ -52,7 +52,7 @@ type Inquiry struct {
 	unseen int
 }
 
-// NewInquiry begins the inquiry of a start.
+// NewInquiry begins to count the answers to a starting host's question of whether its disk is an old copy.
 func NewInquiry(s Start) Inquiry {
 	q := Inquiry{start: s, keepers: Keepers(s.Host, s.Known), unanswered: s.Known, missing: map[backend.HostID]bool{}, heard: map[backend.HostID]bool{}}
 	for _, host := range slices.Concat(s.Known, s.Roster) {
@@ -82,7 +82,8 @@ func (q *Inquiry) Take(answers ...HostAnswer) {
 	q.unanswered = without(q.unanswered, taken)
 }
 
-// Drop ends the wait for a host that was retired. It stays missing, since a fence may have counted it.
+// Drop ends the wait for the answer of a host that was retired. It still counts as silent, since it may have been one
+// of the hosts that were relied on to record this store's position.
 func (q *Inquiry) Drop(host backend.HostID) {
 	q.unanswered = without(q.unanswered, []backend.HostID{host})
 }
@@ -99,16 +100,17 @@ func (q *Inquiry) Unanswered() []backend.HostID { return q.unanswered }
 // Heard returns how many hosts have answered, and how many were asked.
 func (q *Inquiry) Heard() (heard, all int) { return len(q.heard), len(q.start.Known) }
 
-// Keepers returns how many of the hosts that track this store's progress (its keepers) have answered, and how many
-// there are.
+// Keepers returns how many of the hosts that regularly record this store's position have answered, and how many there
+// are.
 func (q *Inquiry) Keepers() (heard, all int) {
 	return countFunc(q.keepers, func(host backend.HostID) bool { return q.heard[host] }), len(q.keepers)
 }
 
-// MeetsFences reports whether enough hosts have answered that a disk which was copied before any fence would have been
-// shown to be old. It counts against the roster on the disk. A host of the roster that has since been retired counts as
-// silent. So does each host that has joined unseen, since it may have become a keeper (a host that tracks how far
-// another's store has come).
+// MeetsFences reports whether enough hosts have answered to expose a disk that was copied before any fence. A fence is
+// the step in which a leader has many hosts durably record its store's position, before it promotes a learner. The
+// answers are counted against the list of hosts on the disk. A listed host that has since been retired counts as
+// silent. So does each host that has joined without this one's knowledge, since it may have been chosen to record this
+// store's position.
 func (q *Inquiry) MeetsFences() bool {
 	roster, missing := len(q.start.Roster)+1, len(q.missing)+q.unseen
 	silentPeers := countFunc(q.unanswered, func(host backend.HostID) bool { return q.start.Peers[host] })
@@ -117,9 +119,9 @@ func (q *Inquiry) MeetsFences() bool {
 	return hosts >= LargeFleet && mayDoWithout(hosts, missing, silentPeers, keepers-heard)
 }
 
-// mayDoWithout reports whether a start in a large fleet may proceed although the given numbers of hosts are silent.
-// Peers learn a store's progress sooner than its keepers do, and may learn it while the keepers are cut off. So only
-// one peer may be silent, as in any fleet.
+// mayDoWithout reports whether a start in a large fleet may proceed although the given numbers of hosts have not
+// answered. Peers, which share its groups, learn a store's position sooner than the keepers that it reports to at
+// intervals, and may learn it while the keepers are cut off. So only one peer may be silent, as in any fleet.
 func mayDoWithout(hosts, silent, silentPeers, silentKeepers int) bool {
 	return silent <= MayBeSilent(hosts) && silentPeers <= 1 && silentKeepers <= mostSilentKeepers
 }
@@ -135,16 +137,18 @@ func WouldMeetFences(self backend.HostID, known, peers, silent []backend.HostID)
 	return len(known)+1 >= LargeFleet && mayDoWithout(len(known)+1, len(silent), countFunc(peers, isSilent), silentKeepers)
 }
 
-// enoughKeepers is one more than the four other hosts of a copyset of five, which may have been restored together with
-// this one.
+// enoughKeepers is how many of the hosts that record a store's position must answer at its start. It is one more than
+// the four other hosts in a set of five that hold the same groups, since those may have been restored from a backup
+// together with this one.
 const enoughKeepers = 5
 
-// KeepersNeeded returns how many keepers must answer for a replica that can become proven without any other host. A
-// majority of the fleet is always enough, so that where every host is a voter, trusted disks serve as in plain Raft.
+// KeepersNeeded returns how many of the hosts that record a store's position must answer, before a replica that needs
+// no other host's confirmation may count as up to date. A majority of the fleet is always enough, so that where every
+// host is a voter, trusted disks serve as in plain Raft.
 func KeepersNeeded(hosts int) int { return min(enoughKeepers, hosts/2) }
 
-// LacksKeepers reports whether fewer than [KeepersNeeded] keepers have answered, and more than one host is still
-// silent.
+// LacksKeepers reports whether fewer than [KeepersNeeded] of the hosts that record this store's position have answered,
+// and more than one host is still silent.
 func (q *Inquiry) LacksKeepers() bool {
 	heard, _ := q.Keepers()
 	return heard < KeepersNeeded(q.hosts()) && len(q.unanswered) > 1

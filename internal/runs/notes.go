@@ -8,31 +8,32 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// maxStores is for how many of a peer's stores a host keeps notes. It keeps several, since a peer may return on an
-// earlier store than its last.
+// maxStores is for how many of a peer's stores a host records the last reported position. It keeps several, since a
+// peer may return on an earlier store than its last.
 const maxStores = 8
 
-// Notes has, for each peer, the last point that each of its stores has reported. The store that most recently began a
-// run comes last.
+// Notes has, for each peer, the last position that each of its stores has reported. The store that started most
+// recently comes last.
 type Notes map[backend.HostID][]Point
 
-// Change is what a point has done to the notes.
+// Change says how a peer's newly reported position has changed the record of that peer's store.
 type Change int
 
-// The changes.
+// These are the outcomes of [Notes.Take].
 const (
 	Unchanged Change = iota
-	// Advanced means that the noted run has come further.
+	// Advanced means that the peer's store has come further, without having restarted.
 	Advanced
-	// NewRun means that the note is now of another run. The note should be durable before that run's messages are
-	// processed.
+	// NewRun means that the record is now of another start of the peer's store. The record should be durable before any
+	// message from that start is processed.
 	NewRun
-	// Contested means that the note is of another run, and the sender has not checked its history against it. It needs a new handshake.
+	// Contested means that the record is of another start of the peer's store, and the sender has not checked its own
+	// history against that record. It needs a new handshake.
 	Contested
 )
 
-// Take records a point that a peer has reported on a connection. shown has the notes that were sent in that
-// connection's handshake, and that the peer found its history to cover.
+// Take records the store position that a peer has reported on a connection. shown has the earlier positions that were
+// sent to the peer in that connection's handshake, and that it found its disk to have passed.
 func (n Notes) Take(host backend.HostID, p Point, shown []Point) Change {
 	notes := n[host]
 	switch i := slices.IndexFunc(notes, func(note Point) bool { return note.Store == p.Store }); {
@@ -70,7 +71,7 @@ func ReadNotes(in *field.Reader) Notes {
 	return n
 }
 
-// AppendDetails encodes what Append has left out.
+// AppendDetails encodes the Ancestry and WentBack fields of each recorded position, which Append leaves out.
 func (n Notes) AppendDetails(b []byte) []byte {
 	for _, host := range slices.Sorted(maps.Keys(n)) {
 		b = AppendDetails(b, n[host])

@@ -7,16 +7,17 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// A fence exposes an old copy only if the hosts that hold its note overlap enough with the hosts that the copy asks.
-// But the fleet may have had other members when the disk was copied. So a store records its roster, which is the other
-// hosts that it knows. A starting host counts the answers from the roster on its disk, and a fence must reach enough
-// hosts of every roster that a copy may have.
+// Before a leader promotes a learner, it has many hosts record how far its store has come (a fence). That exposes an
+// old copy of the disk only if those hosts overlap enough with the hosts that the copy asks at its start. But the fleet
+// may have had other members when the disk was copied. So a store records its roster, which is the other hosts that it
+// knows. A starting host counts the answers from the roster on its disk, and a fence must reach enough hosts of every
+// roster that a copy may have.
 
-// Rosters are the rosters that a store has had, oldest first. The zero value has none. A Rosters is never modified, so
-// it can be shared.
+// Rosters has each list of other hosts (roster) that a store has had on record, oldest first. The zero value has none.
+// A Rosters is never modified, so it can be shared.
 type Rosters struct{ changes []rosterChange }
 
-// rosterChange leads from one roster to the next.
+// rosterChange is the difference between one recorded list of hosts and the next.
 type rosterChange struct{ joined, left []backend.HostID }
 
 // Last returns the newest roster, sorted.
@@ -28,8 +29,8 @@ func (rs Rosters) Last() (roster []backend.HostID) {
 	return roster
 }
 
-// With returns rs with roster, which must be sorted, as the newest, and reports whether that changed anything. A fleet
-// that has never been large enough for fences records no roster.
+// With returns rs with roster, a sorted list of hosts, as the newest, and reports whether that changed anything.
+// Nothing is recorded for a fleet that has always been too small to need the lists: see [FenceSize].
 func (rs Rosters) With(roster []backend.HostID) (Rosters, bool) {
 	last := rs.Last()
 	if slices.Equal(last, roster) || rs.changes == nil && FenceSize(len(roster)+1) == 0 {
@@ -38,7 +39,8 @@ func (rs Rosters) With(roster []backend.HostID) (Rosters, bool) {
 	return Rosters{append(slices.Clip(rs.changes), rosterChange{joined: without(roster, last), left: without(last, roster)})}, true
 }
 
-// OnlyLast forgets the earlier rosters. That is safe once a fence shows every copy with one of those to be old.
+// OnlyLast forgets all but the newest list of hosts. That is safe once enough hosts have recorded the store's position
+// to expose every copy of the disk that has an earlier list.
 func (rs Rosters) OnlyLast() Rosters {
 	if len(rs.changes) <= 1 {
 		return rs
@@ -49,8 +51,8 @@ func (rs Rosters) OnlyLast() Rosters {
 // Len returns the number of rosters.
 func (rs Rosters) Len() int { return len(rs.changes) }
 
-// Unfenced returns the newest roster in which too few hosts count towards a fence, or nil if the fence is complete.
-// counts reports whether a host counts.
+// Unfenced returns the newest recorded list of hosts of which too few have durably recorded this store's position (see
+// [FenceSize]), or nil if every list has enough. counts reports whether a host has.
 func (rs Rosters) Unfenced(counts func(backend.HostID) bool) []backend.HostID {
 	size, counted, upTo := 1, 0, 0
 	for i, c := range rs.changes {

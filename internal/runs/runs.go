@@ -16,23 +16,24 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// Point is how far one run of a store has come.
+// Point is the position that a store has reached in one run, which lasts from a start to the next stop.
 type Point struct {
 	// Store is the store's id, which its copies share.
 	Store uint64
 	// Run is drawn at random by each start. A count would not do, since an old disk can reach any count by starting often enough.
 	Run uint64
-	// Generation counts the writes of STORE, such as starts and switches. Sequence counts the batches that were synced.
+	// Generation counts the writes of the STORE file, such as at a start or a switch of backends. Sequence counts the
+	// batches that were synced.
 	Generation, Sequence uint64
-	// Ancestry is the same for all points of a run.
+	// Ancestry identifies the store's earlier starts. It does not change until the next start.
 	Ancestry Ancestry
-	// WentBack, in a note, means that a peer on version 0.0.6 has since met the host running a build that reports no
-	// points.
+	// WentBack is set in a peer's record of this position. It means that the peer, on version 0.0.6, has since met the
+	// host running a build that reports no positions.
 	WentBack bool
 }
 
-// Reaches reports whether p is at or after other, a point of the same run. The generation is compared first, since an
-// offline rollback raises it and may lower the sequence.
+// Reaches reports whether p is at or after other, a position from the same start of the store. The generation is
+// compared first, since an offline rollback raises it and may lower the sequence.
 func (p Point) Reaches(other Point) bool {
 	return cmp.Or(cmp.Compare(p.Generation, other.Generation), cmp.Compare(p.Sequence, other.Sequence)) >= 0
 }

@@ -47,21 +47,23 @@ func (r *Record) Format() int {
 	return 1
 }
 
-// Upgrade gives the store the second format.
+// Upgrade marks the store as having on-disk format 2.
 func (r *Record) Upgrade() {
 	if !r.KeepsCopies() {
 		r.Extensions = append(slices.Clip(r.Extensions), Extension{Tag: copiesTag, Required: true})
 	}
 }
 
-// Join makes the store part of a cluster, and upgrades it if the cluster's id says so.
+// Join makes the store part of a cluster, and moves it to on-disk format 2 if the cluster's id says that every member
+// knows that format.
 func (r *Record) Join(cluster uint64) {
 	if r.ClusterID = cluster; cluster&upgradedClusterMask == UpgradedClusterBits {
 		r.Upgrade()
 	}
 }
 
-// RaiseProtocolFloor raises the floor to at least level, and upgrades the store if that shuts out every build without the second format.
+// RaiseProtocolFloor raises to at least level the protocol level that a release must support to open the store. If that
+// shuts out every build that lacks on-disk format 2, it moves the store to that format.
 func (r *Record) RaiseProtocolFloor(level uint16) {
 	if r.ProtocolFloor = max(r.ProtocolFloor, level); r.ProtocolFloor >= upgradedFloor {
 		r.Upgrade()

@@ -6,8 +6,9 @@ import (
 	"path/filepath"
 )
 
-// The names of a backend instance's witness (the durable record that the mirror has every acknowledged write) and
-// reserve. Outside the store's folder, the instance's number follows them.
+// WitnessName is the file which says that the second backend has synced every acknowledged batch. ReserveName is the
+// file that reserves disk space for when the disk fills up. Beside a backend outside the store's folder, that backend's
+// id is appended to each.
 const (
 	WitnessName = "WITNESS"
 	ReserveName = "RESERVE"
@@ -16,7 +17,7 @@ const (
 // Place names one instance of a backend, and says where its files are. The zero Place is no instance.
 type Place struct {
 	Backend string
-	// Instance is a random number, drawn when the instance is planned.
+	// Instance is the backend's random id, drawn before its files are created.
 	Instance uint64
 	// Parent is the folder that holds the backend instance's folder. "" stands for the store's own folder.
 	Parent string
@@ -41,19 +42,20 @@ func (p Place) OwnerPath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("OWNER-%016x", p.Instance))
 }
 
-// ServedPath names the file that says in which start a backend instance outside the store's folder was last the
-// authoritative backend.
+// ServedPath names the file that says after which start of the store a backend outside the store's folder was last the
+// primary.
 func (p Place) ServedPath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("SERVED-%016x", p.Instance))
 }
 
-// ReachedPath names the file, beside an instance, that says which sync number its pair of backends has reached.
+// ReachedPath names the file, beside a backend, that records a batch number which the store's primary backend is known
+// to have synced.
 func (p Place) ReachedPath(storeDir string) string {
 	return filepath.Join(cmp.Or(p.Parent, storeDir), fmt.Sprintf("REACHED-%016x", p.Instance))
 }
 
-// WitnessPath names the file, beside an authority, that says that the mirror backend is synced for every batch. Outside
-// the store's folder its name has the backend instance's number, since several stores may share that folder.
+// WitnessPath names the file, beside a primary backend, which says that the second backend is synced for every batch.
+// Outside the store's folder its name has the backend's id, since several stores may share that folder.
 func (p Place) WitnessPath(storeDir string) string {
 	if p.Parent == "" {
 		return filepath.Join(storeDir, WitnessName)
@@ -61,7 +63,7 @@ func (p Place) WitnessPath(storeDir string) string {
 	return filepath.Join(p.Parent, fmt.Sprintf("%s-%016x", WitnessName, p.Instance))
 }
 
-// ReservePath names the reserve file of a backend instance outside the store's folder.
+// ReservePath names the file that reserves disk space for a backend outside the store's folder.
 func (p Place) ReservePath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("%s-%016x", ReserveName, p.Instance))
 }

@@ -31,8 +31,8 @@ type Record struct {
 	Host    backend.HostID
 	// Release is the last release to have written the record.
 	Release string
-	// ID is random, and is part of the name of the store's sync watermark. Copies of the store share it, until one of
-	// them is found to be old.
+	// ID is the store's random id, and is part of the name of the file that records how far its disk is synced. Copies
+	// of the store share it, until one of them is found to be old.
 	ID uint64
 	// ClusterID is 0 until the store joins a cluster, and never changes after that.
 	ClusterID uint64
@@ -44,30 +44,33 @@ type Record struct {
 	// Sequence is a sync number that the authoritative backend had reached before this record was written. Each synced
 	// batch takes the next number.
 	Sequence uint64
-	// Boot is the random number of the store's last start.
+	// Boot is a random id, drawn anew at each start of the store.
 	Boot uint64
-	// PriorBoot is the boot of the sync watermark that the last start found and matched, or 0. That watermark still
-	// counts, since a crash may have come before the start replaced it.
+	// PriorBoot is the id of the earlier start whose watermark (the file in memory that records how far the disk was
+	// synced) the last start found and matched, or 0. That watermark still counts, since a crash may have come before
+	// the last start replaced it.
 	PriorBoot uint64
-	// LeftMarks, oldest first, say where the store stood at each start that found no sync watermark. If such a
-	// watermark turns up later, they show whether the disk has run past it or has never reached it.
+	// LeftMarks, oldest first, say how far the disk was synced at each start that did not find its watermark, the file
+	// in memory that records this. If such a file turns up later, they show whether the disk has run past it or has
+	// never reached it.
 	LeftMarks []Mark
-	// AnchorDir, unless "", is the folder of the store's anchor, a synced copy of the sync watermark on another volume.
+	// AnchorDir, unless "", is a folder on another volume that is never restored. The store records there how far its
+	// disk is synced, so that it can recognise an old copy of the disk even after a reboot.
 	AnchorDir string
 
 	// Authority is the backend that serves reads and writes. Mirror, if it exists, is being kept equal to it.
 	Authority, Mirror Place
-	// Dropping lists former mirrors whose files are not yet all deleted.
+	// Dropping lists the abandoned backends whose files are not yet all deleted.
 	Dropping []Place
-	// Kept lists the former authorities that may hold the last copy of a write, oldest first.
+	// Kept lists the backends that are out of use but may hold the last copy of a write, oldest first.
 	Kept []Kept
 
 	// Pending means that the mirror backend is to become the authoritative backend.
 	Pending bool
 	// Paused means that an operator has paused the work on the mirror backend.
 	Paused bool
-	// WayBack means that the mirror has been the authoritative backend, and is kept for a rollback. It stays set while
-	// such a mirror is evicted.
+	// WayBack means that Mirror was once the primary backend, and is kept for a rollback. It stays set after that
+	// backend is deleted to free space, so that it is made again.
 	WayBack bool
 	// InStep means that the mirror backend has synced every batch that was acknowledged.
 	InStep bool
@@ -75,11 +78,12 @@ type Record struct {
 	Importing bool
 	// Mismatch, unless "", says where the mirror backend was found to differ from the authoritative backend.
 	Mismatch string
-	// Evicted is the backend of a mirror that was deleted to make room, until there is another mirror.
+	// Evicted is the type of a second backend that was deleted to free space, until there is another second backend.
 	Evicted string
-	// Abandoned means that a switch to the evicted mirror was pending. The operator's next command clears it.
+	// Abandoned means that a switch to the second backend was pending when that was deleted to free space. The
+	// operator's next command clears it.
 	Abandoned bool
-	// Checksum is the checksum on which both backends agreed when the authority took over, or "".
+	// Checksum is the checksum on which both backends agreed when the present primary took over, or "".
 	Checksum string
 
 	// ProtocolFloor, and AppFloors for each kind of state machine, are the least levels that a release must support to open the store.
@@ -110,8 +114,8 @@ func (r *Record) Places() []Place {
 	return slices.DeleteFunc(all, func(p Place) bool { return !p.Exists() })
 }
 
-// Pair returns a number that identifies the authoritative backend and the mirror backend together. It stays the same
-// when they swap roles.
+// Pair returns a number that identifies the primary and the second backend together. It stays the same when they swap
+// roles.
 func (r *Record) Pair() uint64 { return r.Authority.Instance + r.Mirror.Instance }
 
 // Target returns the backend to which a switch is pending, or "".
@@ -132,8 +136,7 @@ func (r *Record) DropMirror() {
 	r.Evicted, r.Abandoned = "", false
 }
 
-// SwapRoles makes the mirror backend the authoritative backend, and keeps the former authority as the mirror, for a
-// rollback.
+// SwapRoles makes the second backend the primary, and keeps the former primary as the second backend, for a rollback.
 func (r *Record) SwapRoles(checksum string) {
 	r.Authority, r.Mirror = r.Mirror, r.Authority
 	r.Pending, r.WayBack, r.InStep = false, true, false
@@ -150,7 +153,8 @@ func (r *Record) MirrorsOutside() []Place {
 	return slices.DeleteFunc(append([]Place{r.Mirror}, r.Dropping...), func(p Place) bool { return p.Parent == "" })
 }
 
-// HasMirrorOutside reports whether an instance is among the MirrorsOutside.
+// HasMirrorOutside reports whether the backend with the given id is a present or abandoned second backend that lies
+// outside the store's folder.
 func (r *Record) HasMirrorOutside(instance uint64) bool {
 	return slices.ContainsFunc(r.MirrorsOutside(), func(p Place) bool { return p.Instance == instance })
 }
