@@ -12,15 +12,16 @@ import (
 // lead again at once. So it marks those paths as slow (blames them), and counts as unfit to lead until each has been
 // measured as quick.
 
-// blame lists the paths that are marked as slow. All marks expire at until, since a path may be too long ever to
-// measure as quick, or may lead to a host that is gone.
+// blame lists the network paths that have cost this host a leadership by being slow. The host is unfit to lead while
+// any is listed. All expire at until, since a path may be too long ever to measure as quick, or may lead to a host that
+// is gone.
 type blame struct {
 	paths []blamedPath
 	until time.Duration
 }
 
-// blamedPath is one path that is marked as slow. A measurement clears the mark if it begins at from or later, and
-// carries goal bytes in time.
+// blamedPath is one network path that is marked as slow. A throughput measurement clears the mark if it begins at the
+// time from or later, and carries goal bytes in time.
 type blamedPath struct {
 	to     backend.HostID
 	origin Origin
@@ -28,11 +29,12 @@ type blamedPath struct {
 	from   time.Duration
 }
 
-// Blamed reports whether any of this host's paths is marked as slow. The fitness of the shard's replicas is then
-// [Stalled] at best.
+// Blamed reports whether any of this host's network paths is marked as slow. The event loop's replicas then count as
+// unfit to lead: their fitness is [Stalled] at best.
 func (p *Policy) Blamed() bool { return len(p.blame.paths) > 0 }
 
-// blameLinks marks the path to each member that answers the leader, and for which slow returns true.
+// blameLinks marks as slow the network path to each member that answers the leader, and for which slow returns true.
+// This host is then unfit to lead until those paths have proved quick.
 func (p *Policy) blameLinks(v *View, slow func(backend.HostID) bool) {
 	goal := min(max(leastQuickBytes, v.Terms.QuickBytes, v.Group.strain.current(p.clock)), mostQuickBytes)
 	for i := range v.Members {
@@ -46,8 +48,8 @@ func (p *Policy) blameLinks(v *View, slow func(backend.HostID) bool) {
 	}
 }
 
-// watchBlamed runs on each beat (slow tick). It measures the marked paths from time to time, and clears those that have
-// proved quick.
+// watchBlamed runs on each slow timer tick. It measures the network paths that are marked as slow from time to time,
+// and clears those that have proved quick.
 func (p *Policy) watchBlamed() {
 	p.blame.paths = slices.DeleteFunc(p.blame.paths, func(b blamedPath) bool {
 		if p.clock.Now >= b.from {

@@ -19,8 +19,8 @@ import (
 // cost that comes with leading never makes the leadership circulate.
 
 const (
-	// roundsPerWrite is how many rounds of its leader's event loop a write waits for: to be sent, synced, committed and
-	// answered.
+	// roundsPerWrite is how many iterations of its leader's event loop a write waits for: to be sent, synced, committed
+	// and answered.
 	roundsPerWrite = 4
 	// usualStarvation is the factor by which a host's own load can slow its threads down. Only a higher factor counts
 	// against its processor.
@@ -35,15 +35,16 @@ type Cost struct {
 	// prefers this host as leader, so Trip does not count against it.
 	Trip      time.Duration
 	Preferred bool
-	// Work is the time that its state machine takes for a batch, or the time that a write waits for its processor,
-	// whichever is longer. AsLeader is the replica's Work when it last stepped down, until the cause may have been
-	// fixed; Work includes that value for much longer. AsLeader is 0 only if the replica has not stepped down for being
-	// slow.
+	// Work is the time that the replica's state machine takes for a batch, or the time that a write waits for its
+	// processor, whichever is longer. AsLeader is the value that Work had when the replica last stepped down for being
+	// slow, and is 0 only if it has not. AsLeader keeps that value until the cause may have been fixed, and Work
+	// includes it for much longer.
 	Work, AsLeader time.Duration
-	// Sync is the time that its disk takes to sync. A commit waits for the disks of a quorum whoever leads, so this
-	// counts on both sides of a comparison.
+	// Sync is the time that the replica's disk takes to sync. A commit waits for the disks of a quorum whoever leads,
+	// so this time is added to both sides when a leader's cost is compared with a follower's.
 	Sync time.Duration
-	// Slowness is how many microseconds its host takes for a fixed piece of work, with its waits for a processor. It is 0 only in the zero Cost.
+	// Slowness is how many microseconds the replica's host takes for a fixed piece of work, including its waits for a
+	// processor. It is 0 only in the zero Cost.
 	Slowness uint32
 }
 
@@ -79,13 +80,15 @@ type Processor interface {
 	Pace() time.Duration
 }
 
-// hostCost is the part of a Cost that a shard's replicas share.
+// hostCost holds the sources of write latency that all of an event loop's replicas share: the processor, and the disk's
+// syncs.
 type hostCost struct {
-	// processor may be nil.
+	// processor reports how fast and how contended this host's processors are. It may be nil.
 	processor Processor
 	preferred bool
-	// lateness holds, for each recent beat, the total time by which the event loop's rounds started late. syncs holds
-	// recent sync times. lateBefore is Policy.late as of the last beat (slow tick).
+	// lateness holds, for each recent slow timer tick, the total time by which the event loop's iterations started
+	// late. syncs holds recent sync times. lateBefore is the running total of that lateness (Policy.late) as of the
+	// last slow tick.
 	lateness, syncs gauge
 	lateBefore      time.Duration
 }
@@ -115,8 +118,9 @@ type Replica struct {
 	// batches holds the times that the state machine took for its last few batches. The latest ended at appliedAt.
 	batches   gauge
 	appliedAt time.Duration
-	// asLeader is the replica's Cost.Work, in ticks, when it last stepped down. The replica keeps reporting that cost
-	// until blameTime after remindedAt.
+	// asLeader is the time, in ticks, that the replica's state machine or processor added to a write when it last
+	// stepped down. So that it is not chosen again at once, the replica keeps reporting that latency until blameTime
+	// after remindedAt.
 	remindedAt time.Duration
 	asLeader   uint16
 	// gaveWay counts how many times in a row the replica has stepped down for being slow. gaveWayAt is the last of
@@ -131,8 +135,8 @@ func (r *Replica) owedUntil(clock *ticks.Clock) time.Duration {
 	return r.gaveWayAt + clock.Span(ticks.LongestBackOff)/2<<r.gaveWay
 }
 
-// NoteSlowLeader tells the policy that a replica's present leader is slow too. The cost that the replica had as leader
-// may then come with leading, so the replica reports it for longer.
+// NoteSlowLeader tells the policy that a replica's present leader is slow too. The latency that the replica added when
+// it led may then come with leading, so the replica reports it for longer.
 func (p *Policy) NoteSlowLeader(r *Replica) {
 	if !p.clock.Elapsed(blameTime, r.remindedAt) {
 		r.remindedAt = p.clock.Now
@@ -145,8 +149,8 @@ func (p *Policy) NoteBatch(r *Replica, took time.Duration) {
 	r.appliedAt = p.clock.Now
 }
 
-// Cost returns the latency that this replica would add to a write if it led. It sends echoes to measure round trips, so
-// a later call may be more accurate.
+// Cost returns the latency that this replica would add to a write if it led. It pings the other voters to measure round
+// trips, so a later call may be more accurate.
 func (p *Policy) Cost(v *Voting) Cost {
 	p.TimeTrips(v, p.self, askingGap)
 	c := Cost{
@@ -165,22 +169,24 @@ func (p *Policy) Cost(v *Voting) Cost {
 	return c
 }
 
-// comparison holds the costs that a leader's followers have reported, and when the leader last asked for them.
+// comparison holds the latency (cost) that each follower has reported it would add to a write if it led, and when the
+// leader last asked.
 type comparison struct {
 	rivals  map[backend.HostID]rival
 	askedAt time.Duration
 }
 
 type rival struct {
-	// cost is what the follower reported at toldAt. It is zero if the follower's build does not report costs.
+	// cost is the latency that the follower would add as leader, as it reported at toldAt. It is zero if the follower's
+	// build does not report that.
 	cost   Cost
 	toldAt time.Duration
-	// aheadSince and aheadAt are the first and last beat (slow tick) of an unbroken series on which the follower's cost
-	// was under half of the leader's. aheadSince is 0 if there has been none.
+	// aheadSince and aheadAt are the first and last slow timer tick of an unbroken series on which the follower would
+	// have added under half of the leader's latency. aheadSince is 0 if there has been none.
 	aheadSince, aheadAt time.Duration
 }
 
-// NoteCost records, on a leader, the cost that a follower has reported in reply to an echo.
+// NoteCost records, on a leader, the latency that a follower has reported it would add to a write if it led.
 func (p *Policy) NoteCost(g *Group, from backend.HostID, cost Cost) {
 	if c := g.comparison; c != nil {
 		r := c.rivals[from]
@@ -189,8 +195,8 @@ func (p *Policy) NoteCost(g *Group, from backend.HostID, cost Cost) {
 	}
 }
 
-// askCosts sends echoes that ask the voters for their costs, and that also measure the leader's own round trips. It
-// returns the leader's cost, without its Slowness.
+// askCosts pings the voters to ask what latency each would add as leader, and also to measure the leader's own round
+// trips. It returns the leader's own Cost, without its Slowness.
 func (p *Policy) askCosts(v *View) Cost {
 	if v.Group.comparison == nil {
 		v.Group.comparison = &comparison{rivals: map[backend.HostID]rival{}}
@@ -211,8 +217,8 @@ func (p *Policy) ownWork(v *View) time.Duration {
 	return max(p.clock.Span(v.Replica.batches.least()), p.processorWait())
 }
 
-// compareCosts runs on each beat (slow tick). It returns the best follower whose cost has been under half of the
-// leader's for comparingTime, or nil.
+// compareCosts runs on each slow timer tick. It returns the best follower that, as leader, would have added under half
+// of this leader's write latency throughout the last comparingTime, or nil.
 func (p *Policy) compareCosts(v *View) (best *Member) {
 	clock, noticeable := p.clock, p.clock.Span(ticks.Noticeable)
 	writes := v.Commit > v.TermStart && !clock.Elapsed(comparingTime, v.Replica.appliedAt)
@@ -274,15 +280,16 @@ func (p *Policy) WouldBeSlower(v *View, host backend.HostID) (slower, known bool
 	if !told || p.clock.Elapsed(ticks.Memory, r.toldAt) {
 		return false, false
 	}
-	// A host that is near this one is equally near to the quorum, so there is no need to wait for its measurements.
+	// A host that is near this one is equally near to the quorum, so there is no need to wait for it to measure its own
+	// round trip to a quorum.
 	if r.cost.Trip == 0 || own.Trip == 0 {
 		if r.cost != (Cost{}) && p.path(host).distance.trip(p.clock) > noticeable/2 {
 			return false, false
 		}
 		r.cost.Trip = own.Trip
 	}
-	// A host with a starved processor may have lost the leadership in an election, and so have recorded no cost as
-	// leader.
+	// A host with a starved processor may have lost the leadership in an election, and so have no record of how slow it
+	// was as leader. So its processor's speed is compared too.
 	stillSlow := (r.cost.AsLeader != 0 || r.cost.Work > noticeable) && r.cost.Slowness > 2*p.slowness()
 	return stillSlow || 2*(r.cost.distance()+r.cost.AsLeader) > 3*(own.distance()+noticeable/2), true
 }

@@ -27,7 +27,8 @@ func (d *distrust) extend(until time.Duration, reason Reason) {
 	d.until, d.reason = max(d.until, until), reason
 }
 
-// JudgeLeader returns a follower's verdict on its leader: Stay or Distrust.
+// JudgeLeader returns a follower's verdict on its leader: Stay, or Distrust if the follower should campaign although it
+// hears from that leader.
 func (p *Policy) JudgeLeader(g *Group) Verdict {
 	if p.clock.Now < g.distrust.until {
 		return Verdict{Action: Distrust, Reason: g.distrust.reason}
@@ -35,8 +36,8 @@ func (p *Policy) JudgeLeader(g *Group) Verdict {
 	return Verdict{}
 }
 
-// LeaderPathFailing tells a follower's policy that the transport finds the path to its leader failing. The follower
-// distrusts that leader for an election timeout.
+// LeaderPathFailing tells a follower's policy that the transport finds the network path to its leader failing. For an
+// election timeout, the follower then campaigns, and may grant other candidates' pre-votes.
 func (p *Policy) LeaderPathFailing(g *Group) { g.distrust.extend(p.clock.In(ticks.Timeout), PathFails) }
 
 // LeaderKeepsUp tells a follower's policy that its leader has committed more, or has committed all that the follower
@@ -67,8 +68,8 @@ func (p *Policy) NoteHeartbeat(g *Group, unheard bool) {
 	}
 }
 
-// WouldDoNoBetter reports whether the path to a candidate has failed about as recently as the path to a distrusted
-// leader. The follower then refuses that candidate's pre-vote.
+// WouldDoNoBetter reports whether the network path to a candidate has failed about as recently as the path to the
+// leader that this follower wants to replace. The follower then refuses that candidate's pre-vote.
 func (p *Policy) WouldDoNoBetter(candidate, leader backend.HostID) bool {
 	at := p.path(candidate).failedAt
 	return at != 0 && at+p.clock.Span(ticks.Patience) > p.path(leader).failedAt

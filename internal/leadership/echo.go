@@ -8,11 +8,11 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// A write's latency does not show how much of it is distance and how much is queueing. So a shard that has writes
-// measures the round trip to each peer with an echo: a small message on the control lane, which waits for no entries
-// and no disk. Only the quickest of the last few echoes counts.
+// A write's latency does not show how much of it is distance and how much is queueing. So an event loop that has writes
+// measures the round trip to each peer with an echo: a small message on the connection for control messages, which
+// waits for no entries and no disk. Only the quickest of the last few echoes counts.
 
-// Echo asks a host to answer at once.
+// Echo is a ping: it asks a host to answer at once, so that the round trip can be timed.
 type Echo struct {
 	To     backend.HostID
 	Origin Origin
@@ -24,10 +24,10 @@ type Echo struct {
 	Slow bool
 }
 
-// distance is what a shard knows of the round trip to another host.
+// distance is what an event loop knows of the round-trip time to another host.
 type distance struct {
-	// least is the shortest round trip since the time since, and earlier is the shortest in the echoPeriod before that.
-	// Each is 0 if no echo returned then.
+	// least is the shortest round trip that was measured after the time since, and earlier is the shortest in the
+	// sampling period (echoPeriod) before that. Each is 0 if no ping returned then.
 	least, earlier, since time.Duration
 	// askedAt, unless 0, is when the last echo was sent.
 	askedAt time.Duration
@@ -56,7 +56,8 @@ func (d *distance) note(clock *ticks.Clock, trip time.Duration) {
 	d.least = min(d.least, trip)
 }
 
-// EchoReturned tells the policy that a host has answered an echo. cost is zero unless the reply included one.
+// EchoReturned tells the policy that a host has answered a ping. cost is the latency that the host would add as leader,
+// or zero if the reply did not include it.
 func (p *Policy) EchoReturned(from backend.HostID, sentAt time.Duration, cost Cost) {
 	trip, longest := p.clock.Now-sentAt, p.clock.Span(longestTrip)
 	if trip < 0 || trip > p.clock.ElectionTimeout {
@@ -73,7 +74,8 @@ func (p *Policy) EchoReturned(from backend.HostID, sentAt time.Duration, cost Co
 // count changes.
 func (p *Policy) Echoes() uint32 { return p.echoes }
 
-// TimeTrips sends the echoes that WriteTrip needs. It skips any host that was sent an echo, for any group, within gap.
+// TimeTrips pings the hosts that a write passes through, to keep the estimate in WriteTrip up to date. It skips any
+// host that was pinged, for any group, within gap.
 func (p *Policy) TimeTrips(v *Voting, leader backend.HostID, gap ticks.Ticks) {
 	for _, m := range v.Members {
 		if m.Host == p.self || m.Host != leader && (leader != p.self || m.Role == backend.Learner) {
@@ -86,7 +88,8 @@ func (p *Policy) TimeTrips(v *Voting, leader backend.HostID, gap ticks.Ticks) {
 	}
 }
 
-// Voting is what any replica knows of its group, whatever its role.
+// Voting is the part of a group's state that the policy needs in order to estimate a replica's round trip to a quorum.
+// Unlike a View, any replica can supply it, whatever its role.
 type Voting struct {
 	Replica *Replica
 	Origin  Origin

@@ -17,16 +17,16 @@ func (r reach) covers(other reach) bool {
 	return r.synced >= other.synced && r.applied >= other.applied
 }
 
-// race times a leader against the quickest voters. target is the index that they had reached at the time since. Both
-// fields are updated once the leader has reached target too.
+// race measures how long a leader takes to catch up with the quickest voters. target is the index that they had reached
+// at the time since. Both fields are updated once the leader has reached target too.
 type race struct {
 	target uint64
 	since  time.Duration
 }
 
-// run updates the race on each beat (slow tick), given the leader's own index and the furthest voter's. If no voter has
-// reached the target, it is still the end of the log that the leader inherited, and no other leader would do better
-// yet.
+// run updates the measurement of the leader's lag on each slow timer tick, given the leader's own index and the
+// furthest voter's. If no voter has reached the target, it is still the end of the log that the leader inherited, and
+// no other leader would do better yet.
 func (r *race) run(p *Policy, own, furthest uint64) {
 	if own >= r.target {
 		r.target, r.since = furthest, p.clock.Now
@@ -42,15 +42,16 @@ func (r *race) isLost(p *Policy, own uint64, patience ticks.Ticks) bool {
 // pace compares a leader's progress with that of the other voters.
 type pace struct {
 	disk, machine race
-	// hadLast is the leader's last index as of when View.Settled last advanced.
+	// hadLast is where the leader's log ended up to half an election timeout ago, when View.Settled last advanced.
 	hadLast uint64
-	// allSlowUntil is the time until which all voters count as slow. It is set when none of them has synced up to
-	// hadLast and applied up to View.Settled.
+	// allSlowUntil is the time until which all voters count as slow, so that the leader may lag for longer. It is set
+	// when none of them has synced what the leader had half an election timeout ago (hadLast), and applied what was
+	// committed then.
 	allSlowUntil time.Duration
 }
 
-// inheritedAt returns the start time for a new leader's race to catch up with the log that it has inherited. The time
-// lies in the past, so that a leader which is still restoring its state machine soon steps down.
+// inheritedAt returns the time from which a new leader counts as catching up with the log that it has inherited. The
+// time lies in the past, so that a leader which is still restoring its state machine soon steps down.
 func (p *Policy) inheritedAt() time.Duration { return p.clock.In(ticks.StartDelay - ticks.Patience) }
 
 // furthestVoters returns the most that any voter has synced, and the most that any has applied.

@@ -47,7 +47,8 @@ type Report struct {
 	// PartitionedHost, unless 0, is a member that has been cut off from the leader for partitionTime, and that the
 	// follower can reach.
 	PartitionedHost backend.HostID
-	// WouldStay means that the follower would keep the leadership, if it took over in order to reach PartitionedHost.
+	// WouldStay means that the follower has no path marked as slow, and so would keep the leadership if it took over in
+	// order to reach PartitionedHost.
 	WouldStay bool
 	// BytesInFlight, unless 0, is how many bytes were in flight when the follower recently refused a write, or had one
 	// time out.
@@ -64,8 +65,8 @@ func (p *Policy) Report(g *Group) Report {
 	return r
 }
 
-// NoteHelper tells a leader's policy that a follower, whose record is helper, has reported a PartitionedHost that it
-// can reach.
+// NoteHelper tells a leader's policy that a follower can reach a member that is cut off from the leader
+// (r.PartitionedHost). helper is the leader's record of that follower.
 //
 // If the leader still hears from that member, the report counts only while the path to the member is failing, and this
 // host is not overloaded. On a saturated link, a working connection can repeatedly stall for seconds.
@@ -76,8 +77,9 @@ func (p *Policy) NoteHelper(helper *Record, r Report, stillHeard, overloaded boo
 	}
 }
 
-// transferForPartition proposes a transfer to one of the followers that reach a partially partitioned member, and tries
-// them in turn. A follower that is less fit than the leader will do, unless it would only pass the leadership back.
+// transferForPartition proposes a leadership transfer to one of the followers that reach a member which is cut off from
+// this leader, and tries them in turn. A follower that is less fit to lead than the leader will do, unless it would
+// only pass the leadership back.
 func (p *Policy) transferForPartition(v *View) Verdict {
 	var best *Member
 	for i := range v.Members {

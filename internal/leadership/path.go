@@ -14,7 +14,7 @@ import (
 // ProbeBytes is the size of a probe, which fills the largest packet of any common network.
 const ProbeBytes = 16 << 10
 
-// Origin identifies the replica on whose behalf a probe or an echo is sent. The policy only passes it on.
+// Origin identifies the replica on whose behalf a path probe or a ping is sent. The policy only passes it on.
 type Origin struct {
 	Group       backend.GroupID
 	Incarnation backend.Incarnation
@@ -36,7 +36,7 @@ type Prober interface {
 	SendEcho(Echo)
 }
 
-// path is what a shard knows of its host's path to another host.
+// path is what an event loop knows of the network path from its host to another.
 type path struct {
 	// failedAt is when the transport last found the path failing, and provenAt is when a probe last came back. Each is 0 for never.
 	failedAt, provenAt time.Duration
@@ -49,14 +49,16 @@ type path struct {
 	distance distance
 }
 
-// event records when something last happened in any of a host's shards. at is that time, here counts the occurrences in
-// this shard since the last beat (slow tick), and total counts those in all shards up to that beat.
+// event records when something last happened in any of a host's event loops. at is that time, here counts the
+// occurrences in this event loop since the last slow timer tick, and total counts those in all event loops up to that
+// tick.
 type event struct {
 	at          time.Duration
 	here, total uint64
 }
 
-// update runs on each beat with the total count of all shards, and notes the time if that count has changed.
+// update runs on each slow timer tick with the total count of all event loops, and notes the time if that count has
+// changed.
 func (e *event) update(now time.Duration, total uint64) {
 	if total != e.total {
 		*e = event{at: now, total: total}
@@ -80,7 +82,8 @@ func (p *Policy) NoteAcknowledgement(from backend.HostID) { p.path(from).carried
 // this concerns.
 func (p *Policy) PathFailing(to backend.HostID) { p.path(to).failedAt = max(p.clock.Now, 1) }
 
-// FailedLately reports whether the transport has found the path to a host failing within a timeout.
+// FailedLately reports whether the transport has found the network path to a host failing within the last election
+// timeout.
 func (p *Policy) FailedLately(to backend.HostID) bool {
 	at := p.path(to).failedAt
 	return at != 0 && !p.clock.Elapsed(ticks.Timeout, at)
@@ -108,8 +111,9 @@ func (p *Policy) doubts(to backend.HostID) bool {
 	return path.failedAt > path.provenAt && !p.clock.Elapsed(ticks.LongestBackOff, path.failedAt)
 }
 
-// tryPath sends a probe, unless the shard has recently sent one to that host for any group. A lost probe holds up
-// everything behind it on the data lane, and can cost this host its leaderships, so each loss doubles the wait.
+// tryPath tests the path to a host with a large message (a probe), unless the event loop has recently sent one there
+// for any group. A lost probe holds up everything behind it on the connection that carries entries, and can cost this
+// host its leaderships, so each loss doubles the wait.
 func (p *Policy) tryPath(origin Origin, to backend.HostID) {
 	if path := p.path(to); p.clock.Now >= path.nextTry {
 		path.nextTry, path.lost = p.clock.In(probeGap<<path.lost), min(path.lost+1, 2)
@@ -117,7 +121,8 @@ func (p *Policy) tryPath(origin Origin, to backend.HostID) {
 	}
 }
 
-// ProbeReturned tells the policy that a host has returned one of this shard's probes.
+// ProbeReturned tells the policy that a host has sent back one of the large messages with which this event loop tests
+// or times the path to it.
 func (p *Policy) ProbeReturned(from backend.HostID, timing uint64) {
 	path := p.path(from)
 	path.provenAt, path.nextTry, path.lost = p.clock.Now, min(path.nextTry, p.clock.In(ticks.Timeout)), 0

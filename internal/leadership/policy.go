@@ -30,8 +30,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// Policy decides whether the leaders of one shard's groups should keep leading. All calls come from that shard's
-// goroutine.
+// Policy decides whether the leaders of one event loop's groups should keep leading. All calls come from that event
+// loop's goroutine.
 type Policy struct {
 	self   backend.HostID
 	clock  *ticks.Clock
@@ -41,7 +41,8 @@ type Policy struct {
 	leaving bool
 	// backlogUntil is one election timeout after the disk last had a backlog of writes.
 	backlogUntil time.Duration
-	// late is the total time by which the rounds of the shard's event loop have started late.
+	// late is the total time by which the event loop's iterations have started late, which shows a busy or starved
+	// processor.
 	late time.Duration
 
 	paths   map[backend.HostID]*path
@@ -50,13 +51,13 @@ type Policy struct {
 	cost    hostCost
 	// strains records when the writes of any of the host's groups last took much longer than their round trip.
 	strains event
-	// thisBeat and lastBeat are when the last two beats began.
+	// thisBeat and lastBeat are when the last two slow timer ticks, a tenth of an election timeout apart, began.
 	thisBeat, lastBeat time.Duration
 	blame              blame
 	stalls             stalls
 }
 
-// New returns the policy of a shard on host self.
+// New returns the policy for one event loop on host self.
 func New(self backend.HostID, clock *ticks.Clock, prober Prober) *Policy {
 	return &Policy{self: self, clock: clock, prober: prober, paths: map[backend.HostID]*path{}}
 }
@@ -91,7 +92,8 @@ type Group struct {
 	// distrust and partitioned are used while the replica is a follower.
 	distrust    distrust
 	partitioned partitioned
-	// strain records recent queueing of the group's writes, in any role. A leader includes what its followers report.
+	// strain records that the group's writes have recently queued or timed out, whatever the replica's role. A leader
+	// includes what its followers report.
 	strain strain
 	leading
 }
@@ -99,16 +101,19 @@ type Group struct {
 // leading is the part of a Group that matters while the replica leads.
 type leading struct {
 	pace pace
-	// comparison is nil until the leader first asks its followers for their costs.
+	// comparison holds the latency that each follower would add as leader. It is nil until the leader first asks for
+	// that.
 	comparison *comparison
-	// failingUntil is ticks.Memory after a write last timed out: see tooSlowToLead.
+	// failingUntil is the time until which the group's writes count as failing, after one has timed out. The leader may
+	// then resign if its links carry no entries: see tooSlowToLead.
 	failingUntil time.Duration
 	// backOffUntil is when the policy may propose a transfer again, after one has failed.
 	backOffUntil time.Duration
-	// nextForPartition is when it may propose another transfer for a partially partitioned member.
+	// nextForPartition is when the policy may propose another transfer to a follower that reaches a member which is cut
+	// off from the leader.
 	nextForPartition time.Duration
-	// outdoneAt, unless 0, is when the present successor first reported enough quick paths for the leader to time its
-	// own again: see isOutdone.
+	// outdoneAt, unless 0, is when the chosen successor first reported that its network paths are fast. The leader's
+	// own paths must be measured again after that time before it steps down: see isOutdone.
 	outdoneAt time.Duration
 }
 
@@ -119,7 +124,7 @@ func (p *Policy) Elected(g *Group, last uint64) {
 }
 
 // Judge decides whether a leader should Stay, Transfer or Resign. Call it on each of the leader's ticks. The rules that
-// measure something run only on beats.
+// measure something run only on the slow ticks (View.Beat).
 func (p *Policy) Judge(v *View) Verdict {
 	if v.Beat && p.tooSlowToLead(v) {
 		p.blameLinks(v, func(backend.HostID) bool { return true })
@@ -151,7 +156,7 @@ func (p *Policy) considerTransfer(v *View) Verdict {
 	if !v.Votes || lags && !p.isUsualStall(v, ticks.Memory) || p.leaving && v.Fitness >= Full || v.Fitness >= Damaged {
 		terms = Terms{}
 	}
-	// A transfer that is under way must not hold the leader to stricter terms than one that began now.
+	// A transfer that is under way must not have stricter conditions for the successor than one that began now.
 	if v.Terms.Contacts > terms.Contacts && (lags || terms.Contacts == AnyQuorum) {
 		terms.QuickBytes = v.Terms.QuickBytes
 		return Verdict{Action: Transfer, Reason: Urgent, To: v.Successor, Terms: terms}

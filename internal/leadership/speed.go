@@ -28,7 +28,8 @@ type strain struct {
 	at    time.Duration
 }
 
-// current returns the strain's bytes in flight, or 0 if there has been no strain for ticks.Memory.
+// current returns the most bytes that were in flight when the group's writes recently queued or timed out, or 0 if none
+// has done so for ticks.Memory.
 func (s *strain) current(clock *ticks.Clock) int {
 	if s.bytes == 0 || clock.Elapsed(ticks.Memory, s.at) {
 		return 0
@@ -74,11 +75,12 @@ func (p *Policy) tooSlowToLead(v *View) bool {
 type traffic struct {
 	// perTimeout is about how many bytes the host has sent and received in the last election timeout.
 	perTimeout int
-	// here is the bytes of this shard since the last beat (slow tick). seen is the total of all shards at that beat.
+	// here is this event loop's bytes since the last slow timer tick. seen is the total of all event loops at that
+	// tick.
 	here, seen uint64
 }
 
-// update runs on each beat with the total bytes of all shards, and updates the moving estimate.
+// update runs on each slow timer tick with the total bytes of all event loops, and updates the moving estimate.
 func (t *traffic) update(total uint64) {
 	t.perTimeout += int(total-t.seen) - t.perTimeout/int(ticks.Timeout/ticks.Beat)
 	t.here, t.seen = 0, total
@@ -87,8 +89,8 @@ func (t *traffic) update(total uint64) {
 // NoteTraffic counts the entries and data of a message that was sent or received, and that is not a probe.
 func (p *Policy) NoteTraffic(bytes int) { p.traffic.here += uint64(bytes) }
 
-// watchSpeed runs on each beat, and measures the paths of a leader whose writes queue. It reports whether any path is
-// slow, and how many bytes a successor's paths must then carry to count as quick.
+// watchSpeed runs on each slow timer tick, and measures the throughput of the network paths of a leader whose writes
+// queue. It reports whether any path is slow, and how many bytes a successor's paths must then carry to count as quick.
 //
 // Three round trips of probes show whether writes queue for a path, and add little to an overload. A successor needs
 // five in the same time, so a small difference never moves the leadership.
@@ -111,8 +113,8 @@ func (p *Policy) watchSpeed(v *View) (goal int, slow bool) {
 	return goal, slow
 }
 
-// rehearsedQuickPaths measures whether a successor's paths carry goal bytes in time, and returns the value for
-// [Survey.QuickPaths].
+// rehearsedQuickPaths runs on the successor in a leadership transfer. It measures whether the network paths to the
+// other members carry goal bytes in time, and returns the value for [Survey.QuickPaths].
 func (p *Policy) rehearsedQuickPaths(v *View, goal int) uint64 {
 	for i := range v.Members {
 		if m := &v.Members[i]; !m.Self && m.AnsweredRehearsal {
@@ -129,9 +131,9 @@ func (p *Policy) rehearsedQuickPaths(v *View, goal int) uint64 {
 	return quick.count()
 }
 
-// isOutdone reports whether a successor has more quick paths than the leader has paths that carry half as much. If so,
-// it marks the leader's other paths as slow. The leader's paths are measured again after the successor's, because all
-// paths may have been slow, and have recovered in between.
+// isOutdone reports whether a successor has more network paths that meet the throughput goal than the leader has paths
+// that carry half as much. If so, it marks the leader's other paths as slow. The leader's paths are measured again
+// after the successor's, because all paths may have been slow, and have recovered in between.
 func (p *Policy) isOutdone(v *View, quickPaths uint64) bool {
 	contacts := v.those(p.inContact).count()
 	if quickPaths == 0 || quickPaths > contacts {
@@ -167,13 +169,14 @@ type timing struct {
 	goal, sent, back int
 	// open means that endTiming has not yet evaluated this measurement.
 	open bool
-	// late is the value of Policy.late when the measurement began.
+	// late is the event loop's total lateness (Policy.late) when the measurement began. If it grows much, the host was
+	// busy, and a missed goal does not count against the path.
 	late time.Duration
 	// slowRuns counts the consecutive measurements, up to this one, that have missed their goals.
 	slowRuns int
 }
 
-// NoteLateRound tells the policy by how much a round of the shard's event loop has started late.
+// NoteLateRound tells the policy by how much an iteration of the event loop has started late.
 func (p *Policy) NoteLateRound(by time.Duration) { p.late += by }
 
 // timePath begins a throughput measurement of the path to a host. It does nothing if the path is suspected of failing,
@@ -211,8 +214,8 @@ func (p *Policy) takeTimed(t *timing, number uint64) {
 	}
 }
 
-// endTiming evaluates a measurement whose time is up. A missed goal does not count if this shard was too busy
-// meanwhile, since an overload would keep a successor just as busy.
+// endTiming evaluates a throughput measurement whose time is up. A missed goal does not count if this event loop was
+// too busy meanwhile, since an overload would keep a successor just as busy.
 func (p *Policy) endTiming(t *timing) {
 	if !t.open || p.clock.Now < t.ends {
 		return

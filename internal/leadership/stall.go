@@ -30,7 +30,7 @@ func (p *Policy) NoteSlowSync(took time.Duration) {
 // DiskIsSlow reports whether this host has had a slow sync within ticks.Memory.
 func (p *Policy) DiskIsSlow() bool { return p.clock.Now < p.stalls.slowUntil }
 
-// SetCopying says whether this host is copying its store.
+// SetCopying says whether this host is copying its store to another backend.
 func (p *Policy) SetCopying(copying bool) { p.stalls.copying = copying }
 
 func (p *Policy) longestStall() time.Duration {
@@ -45,8 +45,8 @@ func (p *Policy) isUsualStall(v *View, limit ticks.Ticks) bool {
 	return p.clock.Now-min(v.Group.pace.disk.since, v.Group.pace.machine.since) < min(2*p.longestStall(), p.clock.Span(limit))
 }
 
-// allCopy reports whether this host is copying its store, and no other voter is Fit. Such disks stall in turn, so
-// transfers would only make the leadership circulate.
+// allCopy reports whether this host is copying its store to another backend, and every other voter is at least as unfit
+// to lead. Such disks stall in turn, so transfers would only make the leadership circulate.
 func (p *Policy) allCopy(v *View) bool {
 	return p.stalls.copying && !v.hasVoterFitterThan(Copying)
 }

@@ -14,9 +14,11 @@ type Record struct {
 	// failed ranks the members that led last or have failed to take over: the higher the value, the more recent the
 	// failure. It is 0 for all other members.
 	failed uint64
-	// helpsUntil is the time until which this member counts as able to reach a partially partitioned member.
+	// helpsUntil is the time until which this member counts as able to reach another member that is cut off from the
+	// leader.
 	helpsUntil time.Duration
-	// stays means that the member also reported that it would keep the leadership: see Report.WouldStay.
+	// stays means that the member has reported that it would keep the leadership, if it took over to reach a cut-off
+	// member: see Report.WouldStay.
 	stays bool
 }
 
@@ -51,9 +53,9 @@ func (v *View) Heir() backend.HostID {
 	return 0
 }
 
-// trustedHeir returns the voter in whose favour a leader on probation should resign, or 0. Such a leader sends no
-// snapshots, so it can commit nothing while its quorum needs one, and a transfer waits for a commit. A voter that has
-// the leader's whole log can win the election, and send that snapshot.
+// trustedHeir returns the voter in whose favour a leader should resign because its own state is not trusted yet
+// (Probation), or 0. Such a leader sends no snapshots, so it can commit nothing while its quorum needs one, and a
+// transfer waits for a commit. A voter that has the leader's whole log can win the election, and send that snapshot.
 func (p *Policy) trustedHeir(v *View) backend.HostID {
 	if !v.Beat || v.Fitness != Probation || v.Commit >= v.Last || !p.clock.Elapsed(ticks.Timeout, v.CommittedAt) {
 		return 0
@@ -66,9 +68,10 @@ func (p *Policy) trustedHeir(v *View) backend.HostID {
 	return 0
 }
 
-// laterVouching returns a voter that an operator vouched for after this leader's election, and that could take over, or
-// nil. A Rejoin entry may wait for ever for a voter that answers but syncs nothing. The vouched voter counts towards
-// committing that entry only once it has been elected itself, in a term far ahead of the present one.
+// laterVouching returns a voter that could take over, and whose disk an operator declared current (vouched for) after
+// this leader's election, or nil. A Rejoin entry, which readmits a member, may wait for ever for a voter that answers
+// but syncs nothing. The vouched voter counts towards committing that entry only once it has been elected itself, in a
+// term far ahead of the present one.
 func (v *View) laterVouching() *Member {
 	for i := range v.Members {
 		if m := &v.Members[i]; m.VouchedLater && m.MaySucceed && m.Fitness <= v.Fitness {
@@ -89,7 +92,7 @@ func (v *View) transferTo(next *Member, reason Reason, terms Terms) Verdict {
 // JudgeRequest decides on a request to transfer the leadership to the voter to, or to the best voter if to is 0. No
 // transfer may be under way.
 //
-// A named voter must be as fit as this host, and in contact with as many members. Otherwise a fleet would keep
+// A named voter must be as well placed to lead as this host, and reach as many members. Otherwise a fleet would keep
 // returning the leadership to its preferred host, and the other rules would keep taking it away.
 func (p *Policy) JudgeRequest(v *View, to backend.HostID) Verdict {
 	if to == 0 {
@@ -105,8 +108,8 @@ func (p *Policy) JudgeRequest(v *View, to backend.HostID) Verdict {
 
 // TransferFailed tells the policy that a leader has given up a transfer. attempt is the transfer's number within the
 // term, and successor is nil if the target is no longer a member. The next transfer then waits, twice as long after
-// each failure. A transfer that required more contacts than AnyQuorum causes no wait, since it can fail repeatedly, and
-// must not delay a transfer that is needed.
+// each failure. A transfer that required the successor to reach more than just a quorum causes no wait, since it can
+// fail repeatedly, and must not delay a transfer that is needed.
 func (p *Policy) TransferFailed(g *Group, successor *Record, terms Terms, attempt uint64) {
 	if successor != nil {
 		successor.failed = 1 + attempt
@@ -121,8 +124,8 @@ func (p *Policy) TransferFailed(g *Group, successor *Record, terms Terms, attemp
 type Survey struct {
 	// Contacts is how many members have answered over paths that are not suspected of failing, the successor included.
 	Contacts uint64
-	// QuickPaths is how many members the successor reaches over quick paths, itself included. It is 0 unless they are a
-	// majority.
+	// QuickPaths is how many members the successor reaches over network paths that meet the leader's throughput goal,
+	// itself included. It is 0 unless they are a majority.
 	QuickPaths uint64
 }
 
@@ -138,8 +141,8 @@ func (p *Policy) Survey(v *View, countContacts bool, quickBytes int) (s Survey) 
 	return s
 }
 
-// Approves reports whether a successor's survey meets the conditions of the transfer that is under way. A successor
-// that has not counted its contacts need not have any minimum.
+// Approves reports whether what a successor has found out about its network paths meets the conditions of the transfer
+// that is under way. A successor that has not counted the members that it reaches need not reach any minimum.
 func (p *Policy) Approves(v *View, s Survey) bool {
 	enough := s.Contacts == 0 || s.Contacts >= p.contactsNeeded(v)
 	return enough && (v.Terms.Contacts != MoreQuick || p.isOutdone(v, s.QuickPaths))

@@ -18,15 +18,15 @@ const (
 	timingTime, retimingGap = ticks.Timeout / 4, 15 * ticks.Timeout
 	// longestTrip caps a measured round trip. Any time beyond it is assumed to be queueing.
 	longestTrip = ticks.Patience
-	// echoPeriod is the time within which returning echoes count as one sample. Echoes that a stall has delayed return
-	// together, and so do not raise the estimate.
+	// echoPeriod is the time within which returning pings count as one sample of the round-trip time. Pings that a
+	// stall has delayed return together, and so do not raise the estimate.
 	echoPeriod = ticks.Beat / 2
 	// backlogLagTime is how long a leader's disk may lag behind a follower's while it has a backlog of writes.
 	backlogLagTime = 2 * ticks.Timeout
-	// comparingTime is how long a follower's cost must stay under half of its leader's before a transfer. The leader
-	// asks for that cost every askingGap meanwhile.
+	// comparingTime is how long the latency that a follower would add as leader must stay under half of the leader's
+	// before a transfer. The leader asks for that figure every askingGap meanwhile.
 	comparingTime, askingGap = ticks.Timeout, 2 * ticks.Beat
 	// blameTime is the longest that a host stays unfit to lead because its links were too slow. It is also how long a
-	// group must have had no slow leader before its replicas forget the costs that they had as leaders.
+	// group must have had no slow leader before its replicas forget how slow they were as leaders.
 	blameTime = 600 * ticks.Timeout
 )

@@ -92,6 +92,7 @@ const (
 	AnyQuorum ContactRule = iota
 	AsMany
 	More
-	// MoreQuick requires as many contacts as the leader has, and more contacts over quick paths.
+	// MoreQuick requires the successor to reach as many members as the leader does, and more of them over paths that
+	// meet the throughput goal (Terms.QuickBytes).
 	MoreQuick
 )

@@ -24,11 +24,12 @@ type View struct {
 	// around. It differs between groups, so that one host's leaderships scatter.
 	FirstInRank int
 
-	// Beat means that this tick is a beat. JustSettled means that Settled has advanced on this beat, as it does every
-	// half election timeout.
+	// Beat means that this is one of the slow ticks, ten per election timeout. JustSettled means that Settled has
+	// advanced on this tick, as it does every half election timeout.
 	Beat, JustSettled bool
 
-	// HostFitness is the fitness of this host, and Fitness that of this replica, which is never better.
+	// HostFitness says how well placed this host is to lead. Fitness says the same of this replica, and is never
+	// better.
 	HostFitness, Fitness Fitness
 	// Votes means that this replica is a voter in the latest membership. Removed means that it is not, and that the membership is committed.
 	Votes, Removed bool
@@ -61,11 +62,14 @@ type Member struct {
 	// when it last replied.
 	Answers bool
 	HeardAt time.Duration
-	// InStep means that the member answers, and has synced up to Settled.
+	// InStep means that the member answers, and has synced all that was committed between a half and a whole election
+	// timeout ago (View.Settled).
 	InStep bool
-	// MaySucceed means that the member is another voter, and could take over now: it counts in quorums, and has applied up to Settled.
+	// MaySucceed means that the member is another voter, and could take over now: it counts in quorums, and has applied
+	// all but the most recently committed entries (see View.Settled).
 	MaySucceed bool
-	// VouchedLater means that an operator has vouched for the member, and that it started after this leader's election.
+	// VouchedLater means that the member started after this leader's election, and that an operator has declared its
+	// disk current (vouched for it).
 	VouchedLater bool
 	// AnsweredRehearsal means that the member has answered this successor's trial pre-vote. It has no meaning in a
 	// leader's view.
@@ -83,8 +87,7 @@ func (s Set) count() uint64 { return uint64(bits.OnesCount64(uint64(s))) }
 type Voters interface {
 	// IsQuorum reports whether some members could commit an entry.
 	IsQuorum(Set) bool
-	// IsMajority reports whether some members are a majority of the voters, whatever their standing (whether the disk
-	// is known to be current).
+	// IsMajority reports whether some members are a majority of the voters, even if their disks might be old copies.
 	IsMajority(Set) bool
 }
 

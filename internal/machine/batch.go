@@ -49,7 +49,8 @@ type commandBatch struct {
 	// owners has one element for each command.
 	owners []owner
 	bytes  int
-	// spare is the buffer for the commands of kinds with ReuseData.
+	// spare is the buffer that is reused for the commands of state machines that set ReuseData, and so keep no
+	// command's bytes after Apply.
 	spare []byte
 }
 
@@ -216,8 +217,9 @@ func (m *Machine) add(b *commandBatch, e *backend.Entry, id RequestID, origin ba
 	return nil
 }
 
-// announceLevel tells a state machine that keeps its own files that the application level has risen, by calling its
-// Sync. It does not wait for the next command, since there may never be one, and the files must be converted anyway.
+// announceLevel tells a state machine that keeps its own files that the application's feature level has risen, by
+// calling its Sync. It does not wait for the next command, since there may never be one, and the files must be
+// converted anyway.
 func (m *Machine) announceLevel(b *commandBatch) error {
 	err := m.flush(b)
 	if err == nil {
@@ -263,8 +265,8 @@ func (m *Machine) flush(b *commandBatch) error {
 	return nil
 }
 
-// reserves reports whether the group has reached its kind's ReserveLevel, from which each client's newest requests have
-// reserved room in the session table.
+// reserves reports whether the group has reached the application feature level (Kind.ReserveLevel) from which each
+// client's newest requests have reserved room in the session table.
 func (m *Machine) reserves() bool {
 	return m.kind.ReserveLevel != 0 && m.levels.Active.App >= m.kind.ReserveLevel
 }

@@ -19,10 +19,12 @@ import (
 // any other under that id with some bits flipped: see [Machine.flipFor].
 
 const (
-	// exportedResultBytes bounds the results in an export.
+	// exportedResultBytes bounds the cached results in a session table that is exported to another group when keys
+	// move.
 	exportedResultBytes = 2 << 20
-	// maxLeap bounds how far one request can raise the table's base, and maxIndex how far all requests together can, so
-	// that no faulty client can exhaust the indexes.
+	// A session table's indexes are the log's plus an offset (base), which a request from a client of another group can
+	// raise. maxLeap bounds how far one request can raise it, and maxIndex how far all requests together can, so that
+	// no faulty client can exhaust the indexes.
 	maxLeap, maxIndex = 1 << 40, 1 << 62
 )
 
@@ -71,7 +73,8 @@ func (m *Machine) flipFor(origin backend.GroupID) uint64 {
 }
 
 // merge adds the sessions of another table to t. If either table has no session for a client, that table may have
-// forgotten one, so the merged session takes on that table's forgotten index.
+// evicted one. So the merged session treats as possibly forgotten every request up to the highest index that that table
+// has evicted.
 func (t *sessions) merge(other *sessions) {
 	for e := t.order.Front(); e != nil; e = e.Next() {
 		if s := sessionOf(e); other.byClient[s.client] == nil {
@@ -149,8 +152,9 @@ func (m *Machine) inTable(id RequestID, origin backend.GroupID) RequestID {
 	return id
 }
 
-// leapPast raises the table's base, if necessary, so that the entry at index lies above a request's After. A client
-// that does not know that its keys have moved sends one group's index to the other, and either group may be ahead.
+// leapPast raises the offset between log indexes and the session table's indexes (base), if necessary, so that the
+// entry at index lies above a request's After, the index at which the client first sent it. A client that does not know
+// that its keys have moved sends one group's index to the other, and either group may be ahead.
 func (m *Machine) leapPast(after, index uint64) {
 	if t := m.sessions; after >= t.base+index && after < min(t.base+index+maxLeap, maxIndex) {
 		t.base = after + 1 - index
@@ -158,12 +162,14 @@ func (m *Machine) leapPast(after, index uint64) {
 	}
 }
 
-// RequestBase returns what to add to an index of the group's log, for the After of a new request id. Any goroutine may call it at any time.
+// RequestBase returns the offset between the group's log indexes and its session table's, which is 0 until keys have
+// moved between groups. A client adds it to a log index to get the After of a new request id. Any goroutine may call it
+// at any time.
 func (m *Machine) RequestBase() uint64 { return m.requestBase.Load() }
 
-// screen calls the application's Screen function on a command, before the session table sees the command. The state
-// that Screen reads is changed only by commands that run in a batch of their own, so its answer does not depend on
-// where batches end.
+// screen calls the application's Screen function, which may decline a command or have it run in a batch of its own,
+// before the session table sees the command. The state that Screen reads is changed only by commands that run in a
+// batch of their own, so its answer does not depend on where batches end.
 func (m *Machine) screen(command []byte) (s statemachine.Screening, err error) {
 	if m.sm != nil && m.kind.Screen != nil {
 		err = guard("Screen", func() error {

@@ -12,7 +12,8 @@ import (
 // commands durable. The machine then keeps the snapshot as a draft, and completes it once a later Sync has passed its
 // index. So a state machine that is always somewhat behind still has its log compacted.
 
-// draft is a thin snapshot that waits for the state machine to make its commands durable.
+// draft is a snapshot without the application's state (a thin one) that cannot be stored yet, because the state machine
+// has yet to make its commands durable in its own files.
 type draft struct {
 	// index is the last entry that the snapshot covers. lastCommand is the last command up to there that the state
 	// machine was given.
@@ -21,8 +22,9 @@ type draft struct {
 	head []byte
 }
 
-// captureThin is Capture for a thin snapshot. head is the present session table. If the state machine's Sync lags, the
-// snapshot is an earlier draft instead, or write returns ErrLags.
+// captureThin is Capture for a snapshot that omits the application's state, and relies on the state machine's own
+// files. head is the present session table. If the state machine's Sync has not made the latest commands durable, the
+// snapshot is one captured earlier (a draft) instead, or write returns ErrLags.
 func (m *Machine) captureThin(head []byte) (write func(io.Writer) error, fault error) {
 	durable, fault := m.sync()
 	if fault != nil {
@@ -48,5 +50,5 @@ func (m *Machine) captureThin(head []byte) (write func(io.Writer) error, fault e
 }
 
 // CapturedAt returns the index of the last entry that the last Capture covers. It is below [Machine.Applied] only if
-// the state machine's Sync lags.
+// the state machine's Sync had not made the latest commands durable.
 func (m *Machine) CapturedAt() uint64 { return m.capturedAt }

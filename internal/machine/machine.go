@@ -31,9 +31,11 @@ type Machine struct {
 	// sm is nil while the machine is closed.
 	sm       statemachine.StateMachine
 	sessions *sessions
-	// diverted, unless nil, is called instead of the state machine's Apply. Only a fork sets it: see fork.go.
+	// diverted, unless nil, is called instead of the state machine's Apply. It is set only on a machine that replays a
+	// copy of a log outside any replica: see fork.go.
 	diverted func(statemachine.StateMachine, []*statemachine.Command) error
-	// requestBase is a copy of sessions.base that any goroutine may read.
+	// requestBase is the offset between log indexes and the session table's indexes. It is a copy of sessions.base that
+	// any goroutine may read.
 	requestBase atomic.Uint64
 	// results holds checksums of the results of the commands that the state machine has run since it was opened or
 	// restored.
@@ -41,17 +43,17 @@ type Machine struct {
 	// layout keeps concurrent queries out while the state machine converts its files to a new feature level. Each query
 	// holds it shared, and the Sync that may convert the files holds it exclusively.
 	layout sync.RWMutex
-	// levels are the group's active and pending levels as of the last applied entry.
+	// levels are the group's active and pending feature levels as of the last applied entry.
 	levels backend.Levels
 	// applied and appliedTerm are the index and term of the last applied entry.
 	applied, appliedTerm uint64
-	// kept is the stamp that the state machine's own files had when it was opened. Entries up to its index are not
-	// applied again.
+	// kept says which history and entries the state machine's own files held when it was opened. Entries up to its
+	// index are not applied again.
 	kept Stamp
 	// lastCommand is the index of the last command or snapshot that the state machine was given since it was opened, or 0.
 	lastCommand uint64
-	// draft, unless nil, is a thin snapshot that waits for the state machine's Sync to catch up. capturedAt is the
-	// index that the last Capture covers. See lag.go.
+	// draft, unless nil, is a snapshot that waits for the state machine to make its commands durable in its own files.
+	// capturedAt is the index that the last Capture covers. See lag.go.
 	draft      *draft
 	capturedAt uint64
 	// firstTentative, unless 0, is the index of the first entry that counts as committed only because of a forced
@@ -88,7 +90,7 @@ func (m *Machine) Applied() uint64 { return m.applied }
 // Level returns the group's feature level, which says what features it may use, as of the last applied entry.
 func (m *Machine) Level() backend.Level { return m.levels.Active }
 
-// Kept returns the stamp that the state machine's own files had when it was opened.
+// Kept returns which history and entries the state machine's own files held when it was opened.
 func (m *Machine) Kept() Stamp { return m.kept }
 
 // IsDissolved reports whether the machine has applied the entry that dissolves its group.
@@ -185,8 +187,8 @@ func (m *Machine) Close(removed bool) error {
 	})
 }
 
-// checkLevel returns an error if the command or snapshot at index has an application level below the lowest that this
-// build supports.
+// checkLevel returns an error if the command or snapshot at index has an application feature level below the lowest
+// that this build supports.
 func (m *Machine) checkLevel(level uint16, index uint64) error {
 	if level >= m.kind.MinLevel {
 		return nil

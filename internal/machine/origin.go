@@ -9,10 +9,11 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// Every incarnation of a group begins with a full snapshot, its origin. A bootstrap makes the origin from the
-// application's first state, and a forced recovery makes it from the survivor's state.
+// Every history (incarnation) of a group begins with a full snapshot, its origin. A bootstrap makes the origin from the
+// application's first state, and a forced recovery makes it from the state of the one replica that it keeps.
 
-// WriteOrigin opens the machine, and writes a full snapshot of it.
+// WriteOrigin opens the machine, and writes the full snapshot with which a bootstrap or a forced recovery begins the
+// group's history.
 func (m *Machine) WriteOrigin(w io.Writer) error {
 	if err := m.Open(); err != nil {
 		return err
@@ -34,7 +35,7 @@ func (m *Machine) PrepareBootstrap(levels backend.Levels, first func(io.Writer) 
 }
 
 // AdoptFiles tells a new machine that the group's first snapshot was made from its state machine's own files. Those
-// files have no stamp yet, so Restore would otherwise quarantine them.
+// files do not yet record which group they belong to, so Restore would otherwise quarantine them.
 func (m *Machine) AdoptFiles() { m.isOrigin = true }
 
 // firstState is a state machine that can only write a snapshot.
@@ -45,8 +46,8 @@ func (firstState) Apply([]*statemachine.Command) error                 { return 
 func (firstState) Restore(statemachine.Point, io.Reader) error         { return errors.ErrUnsupported }
 func (firstState) Query(context.Context, []byte) ([]byte, error)       { return nil, errors.ErrUnsupported }
 
-// BeginRecovery marks the stamps of entries from firstTentative on as tentative, since only the forced recovery counts
-// those entries as committed.
+// BeginRecovery makes the state machine's files record that the entries from firstTentative on are tentative, since
+// only the forced recovery counts them as committed. If the recovery is interrupted, such files are refused.
 func (m *Machine) BeginRecovery(firstTentative uint64) { m.firstTentative = firstTentative }
 
 // SkipToFiles advances the applied index to the last entry in the state machine's own files, and sets the given levels,
@@ -59,7 +60,8 @@ func (m *Machine) SkipToFiles(levels backend.Levels) {
 	}
 }
 
-// EndRecovery ends a forced recovery. Later stamps name the new incarnation, and are no longer tentative.
+// EndRecovery ends a forced recovery. From then on, the state machine's files record the group's new history
+// (incarnation), and no entry counts as tentative.
 func (m *Machine) EndRecovery(incarnation backend.Incarnation) {
 	m.history.Incarnation, m.firstTentative = incarnation, 0
 }

@@ -27,11 +27,11 @@ type Request struct {
 	Command []byte
 	// ID, unless zero, makes the write safe to retry.
 	ID RequestID
-	// Level is the application level that the command needs. 0 means 1.
+	// Level is the application feature level that the command needs. 0 means 1.
 	Level uint16
 	// Compress stores and sends the command compressed. It needs protocol level 2.
 	Compress bool
-	// Frees says that the command deletes data and adds none.
+	// Frees says that the command deletes data and adds none, so that it may be admitted on a nearly full disk.
 	Frees bool
 	// Time, unless zero, advances the group's replicated clock to this time, if that is later. It needs raft.LevelTime.
 	Time time.Time
@@ -76,7 +76,7 @@ func appendID(b []byte, id RequestID, frees bool, unixNanos int64) []byte {
 // HasID reports whether a command entry's data has a request id.
 func HasID(data []byte) bool { return len(data) > 0 && data[0]&flagID != 0 }
 
-// Frees reports whether a command entry's data is that of a request with Frees set.
+// Frees reports whether a command entry's data is that of a request which only deletes data: see Request.Frees.
 func Frees(data []byte) bool { return len(data) > 0 && data[0]&flagFrees != 0 }
 
 const timeBytes = 8

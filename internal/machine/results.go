@@ -15,14 +15,15 @@ import (
 // on their indexes, so all replicas keep the same ones.
 type resultTrail struct {
 	marks []status.ResultMark
-	// exact is how many of the newest entries all keep their marks. Among older entries, the density of marks halves
-	// with each doubling of the age.
+	// exact is how many of the newest entries each keep a checkpoint (mark) of the running checksum. Among older
+	// entries, the density of checkpoints halves with each doubling of the age.
 	exact uint32
 	// thinned is how many marks were left after the last call of thin.
 	thinned uint32
 }
 
-// add notes the result of the command at an index, which is later than every mark.
+// add adds the result of the command at an index to the running checksum. The index must be later than every checkpoint
+// so far.
 func (t *resultTrail) add(index uint64, result []byte) {
 	var last status.ResultMark
 	if len(t.marks) > 0 {
@@ -38,8 +39,8 @@ func (t *resultTrail) add(index uint64, result []byte) {
 	}
 }
 
-// thin drops old marks. It keeps the first mark, and every mark whose index is a multiple of a power of two that grows
-// with the mark's age.
+// thin drops old checkpoints (marks) of the running checksum. It keeps the first, and every one whose index is a
+// multiple of a power of two that grows with the checkpoint's age.
 func (t *resultTrail) thin(newest uint64) {
 	kept, scale := 1, bits.Len32(t.exact/2)
 	for _, mark := range t.marks[1:] {

@@ -30,12 +30,12 @@ type sessions struct {
 	base uint64
 	// time is the latest time that any request has carried, in nanoseconds since 1970, or 0. The table only stores it.
 	time int64
-	// records and resultBytes are the totals over all sessions. surplus counts the records beyond each session's
-	// reserved number: see share.
+	// records and resultBytes are the totals over all sessions. surplus counts the records beyond the number that is
+	// reserved for each session: see share.
 	records, surplus int
 	resultBytes      int
-	// reserves means that the group has reached its kind's ReserveLevel. Each session then keeps its reserved number of
-	// records, however busy the other clients are.
+	// reserves means that each session keeps a fixed number of its newest records, however busy the other clients are.
+	// It is set from the application feature level Kind.ReserveLevel on.
 	reserves bool
 
 	// awaited has the entry data of the writes whose results the replica still needs. Like spilled, it is not
@@ -173,14 +173,14 @@ func (t *sessions) trim(s *session) {
 		t.order.Remove(t.order.Front())
 		delete(t.byClient, oldest.client)
 	}
-	// The reserved records do not count towards Limits.Records. Otherwise clients that are long gone would leave no
-	// room for a busy one.
+	// The records that are reserved for each session (see share) do not count towards Limits.Records. Otherwise clients
+	// that are long gone would leave no room for a busy one.
 	for e := t.order.Front(); t.surplus > t.limits.Records; e = e.Next() {
 		t.forget(sessionOf(e), t.surplusOf(sessionOf(e)))
 	}
 }
 
-// share returns how many of its newest records each session has reserved.
+// share returns how many of its newest request records each session may keep, however busy the other clients are.
 func (t *sessions) share() int { return t.limits.Records / t.limits.Sessions }
 
 func (t *sessions) surplusOf(s *session) int { return max(0, len(s.records)-t.share()) }
@@ -339,7 +339,7 @@ func (m *Machine) ResultOf(e *backend.Entry) (result []byte, found bool) {
 }
 
 // Remembered returns how many requests the session table has a record of, and how many further records the machine
-// keeps because of Await.
+// keeps for writes whose results the replica still needs (see Await).
 func (m *Machine) Remembered() (inTable, beside int) {
 	return m.sessions.records, len(m.sessions.spilled)
 }

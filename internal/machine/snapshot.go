@@ -17,7 +17,8 @@ import (
 // bytes follow. In a thin snapshot only a log position follows: the last entry that the state machine has made durable
 // in its own files.
 
-// ErrLacksState means that the state machine's files end before the entry that a thin snapshot names.
+// ErrLacksState means that a snapshot omits the application's state and relies on the state machine's own files, but
+// those files end before the entry that the snapshot names.
 var ErrLacksState = fmt.Errorf("the state machine has lost state that it had made durable: %w", backend.ErrDamaged)
 
 // Capture captures the machine as it is now. It returns the function that writes the snapshot, which may run while
@@ -100,8 +101,8 @@ func (m *Machine) sync() (durable backend.Position, fault error) {
 // Restore brings the machine up to a snapshot, whose bytes it reads from a reader. It reads nothing if the snapshot has no blob.
 func (m *Machine) Restore(header *backend.Snapshot, from io.Reader) error {
 	err := m.kept.checkAgainst(header.Position)
-	// Files without a stamp may be the application's only copy of something. So quarantine them instead of overwriting
-	// them, unless the group was bootstrapped from them.
+	// Files that do not record any group's history (no stamp) may be the application's only copy of something. So
+	// quarantine them instead of overwriting them, unless the group was bootstrapped from them.
 	if err == nil && m.isUnstamped() && !header.Thin && (header.Blob == 0 || !m.isOrigin) {
 		if err = m.SetFilesAside(errUnstamped); err == nil {
 			err = m.Open()
@@ -111,8 +112,8 @@ func (m *Machine) Restore(header *backend.Snapshot, from io.Reader) error {
 		err = m.readSnapshot(header, from)
 	}
 	if err == nil && (header.Thin || header.Index <= m.kept.Index) {
-		// The state machine's files replace the snapshot. Their stamp may have an earlier level than the snapshot, if
-		// they had nothing to convert.
+		// The state machine's own files supply the state instead of the snapshot. They may record an earlier feature
+		// level than the snapshot does, if they had nothing to convert.
 		err = m.checkLevel(max(header.Levels.Active.App, m.kept.Level), max(header.Index, m.kept.Index))
 	}
 	if err == nil {
@@ -148,16 +149,16 @@ func (m *Machine) readSnapshot(header *backend.Snapshot, from io.Reader) error {
 	return guard("Restore", func() error { return m.sm.Restore(m.pointAt(header.Position, header.Levels.Active.App), r) })
 }
 
-// ErrHasState means that [Machine.Fill] has found that the state machine already has stamped files, and has changed
-// nothing.
+// ErrHasState means that [Machine.Fill] has found that the state machine's files already hold some of the group's
+// entries, and has changed nothing.
 var ErrHasState = errors.New("the state machine has state already")
 
 // maxSessionBytes is more than any session table takes in a snapshot.
 const maxSessionBytes = 1 << 28
 
 // Fill restores an empty on-disk state machine from a full snapshot that is streamed, and not stored. It makes the
-// state machine's files durable, writes the matching thin snapshot to thin, and closes the machine. If the bytes are
-// corrupt, from must return an error before its end.
+// state machine's files durable, writes to thin a matching snapshot that omits the application's state, and closes the
+// machine. If the bytes are corrupt, from must return an error before its end.
 func (m *Machine) Fill(header *backend.Snapshot, from io.Reader, thin io.Writer) (err error) {
 	defer func() { err = errors.Join(err, m.Close(false)) }()
 	if err := m.OpenUpTo(math.MaxUint64); err != nil {
@@ -181,7 +182,8 @@ func (m *Machine) Fill(header *backend.Snapshot, from io.Reader, thin io.Writer)
 	return write(thin)
 }
 
-// checkPromise reads the rest of a thin snapshot, and checks that the state machine's files still hold the entry that it names.
+// checkPromise reads the rest of a snapshot that omits the application's state, and checks that the state machine's own
+// files still hold the entry that it names.
 func (m *Machine) checkPromise(r *bufio.Reader) error {
 	index, err := binary.ReadUvarint(r)
 	term, termErr := binary.ReadUvarint(r)

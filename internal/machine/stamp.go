@@ -32,7 +32,8 @@ var (
 	errUnstamped    = errors.New("its files have no stamp")
 )
 
-// History names one incarnation of one group of one cluster.
+// History identifies one history of one group of one cluster. A bootstrap and each forced recovery begin a new one,
+// with a new Incarnation.
 type History struct {
 	Cluster     uint64
 	Group       backend.GroupID
@@ -50,7 +51,8 @@ type Stamp struct {
 	Tentative bool
 }
 
-// tentativeBit is set in the term of a stamp that is tentative.
+// tentativeBit is set in the encoded term of a Stamp whose last entry counts as committed only because of a forced
+// recovery.
 const tentativeBit = 1 << 63
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -80,7 +82,8 @@ func DecodeStamp(encoded statemachine.Stamp) (s Stamp, ok bool) {
 	return s, s.Encode() == encoded
 }
 
-// readStamp decodes the stamp that the state machine has stored, and checks that it is of this machine's history.
+// readStamp decodes the record (stamp) that the state machine has stored with its files, and checks that they belong to
+// this cluster, group and history.
 func (m *Machine) readStamp(encoded statemachine.Stamp) (Stamp, error) {
 	if encoded == (statemachine.Stamp{}) {
 		return Stamp{}, nil
@@ -95,8 +98,8 @@ func (m *Machine) readStamp(encoded statemachine.Stamp) (Stamp, error) {
 	return s, nil
 }
 
-// pointAt returns the [statemachine.Point] for the entry at a position. It has a stamp if the state machine keeps its
-// own files.
+// pointAt returns the [statemachine.Point] for the entry at a position. If the state machine keeps its own files, the
+// point has the stamp to store with them, which names their history and last entry.
 func (m *Machine) pointAt(at backend.Position, level uint16) statemachine.Point {
 	p := statemachine.Point{Index: at.Index, Level: level, Recovered: m.history.Incarnation.Epoch() > 0, Recovering: m.recovering}
 	if m.kind.Open != nil {
@@ -109,7 +112,8 @@ func (m *Machine) isTentative(index uint64) bool {
 	return m.firstTentative != 0 && index >= m.firstTentative
 }
 
-// checkAgainst returns a fault if no log can hold both the entry at this position and the stamp's entry.
+// checkAgainst returns an error if no log can hold both the entry at this position, and the last entry of the state
+// machine's files, which s names.
 func (s Stamp) checkAgainst(at backend.Position) error {
 	if (at.Index <= s.Index && at.Term > s.Term) || (at.Index == s.Index && at.Term != s.Term) {
 		return Foreign("they end with entry %d of term %d, and the log has entry %d of term %d", s.Index, s.Term, at.Index, at.Term)

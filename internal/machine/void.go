@@ -8,14 +8,17 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// A void snapshot replaces the snapshot of a replica whose state has diverged, and was quarantined. It is a thin
-// snapshot that names an entry which no files can hold. So every build finds that it lacks the state, starts nothing
-// from it, and offers it to no peer. An explanation follows the entry, where version 0.0.6 does not read.
+// A void snapshot replaces the snapshot of a replica whose state has diverged, and was quarantined. It omits the
+// application's state, and claims that the state machine's files hold an entry which no files can hold. So every build
+// finds that it lacks the state, starts nothing from it, and offers it to no peer. An explanation follows the entry,
+// where version 0.0.6 does not read.
 
-// voidIndex is the entry that a void snapshot names.
+// voidIndex is an index that no state machine's files can reach. The snapshot that replaces a diverged state (a void
+// snapshot) requires it, so that no build can start from that snapshot.
 const voidIndex = math.MaxUint64
 
-// VoidError is what Restore returns for a void snapshot. It matches [ErrLacksState].
+// VoidError is what Restore returns for the stateless (void) snapshot that has replaced a diverged replica's own. It
+// matches [ErrLacksState].
 type VoidError struct {
 	// Build names the program that computed the state, and Reason says what was wrong with that state.
 	Build, Reason string
@@ -24,12 +27,13 @@ type VoidError struct {
 func (e *VoidError) Error() string { return "its state has diverged, and was set aside: " + e.Reason }
 func (e *VoidError) Unwrap() error { return ErrLacksState }
 
-// Snapshot returns the bytes of the void snapshot for which Restore returns this error.
+// Snapshot returns the bytes of a snapshot that holds no state, and for which Restore returns this error.
 func (e *VoidError) Snapshot() []byte {
 	return field.AppendBytes(field.AppendBytes(voidPrefix(), e.Build), e.Reason)
 }
 
-// IsVoid reports whether the thin snapshot that begins with these bytes is void.
+// IsVoid reports whether the snapshot that begins with these bytes is the stateless (void) one that replaces a diverged
+// state.
 func IsVoid(thin []byte) bool { return bytes.HasPrefix(thin, voidPrefix()) }
 
 func voidPrefix() []byte {
@@ -37,8 +41,8 @@ func voidPrefix() []byte {
 	return field.AppendUint(field.AppendUint(b, uint64(voidIndex)), 0)
 }
 
-// restoreVoid returns a void snapshot's explanation as a VoidError. It first quarantines the state machine's own files,
-// unless that has been done.
+// restoreVoid handles the stateless snapshot that has replaced a diverged state, and returns its explanation as a
+// VoidError. It first quarantines the state machine's own files, unless that has been done.
 func (m *Machine) restoreVoid(from io.Reader) error {
 	rest, err := io.ReadAll(from)
 	if err != nil {
