@@ -30,7 +30,7 @@ func (p *Policy) NoteSlowSync(took time.Duration) {
 // DiskIsSlow reports whether this host has had a slow sync within ticks.Memory.
 func (p *Policy) DiskIsSlow() bool { return p.clock.Now < p.stalls.slowUntil }
 
-// SetCopying says whether this host is copying its store to another backend.
+// SetCopying says whether this host is moving much of its store's data, for a migration or a verification.
 func (p *Policy) SetCopying(copying bool) { p.stalls.copying = copying }
 
 func (p *Policy) longestStall() time.Duration {
@@ -45,7 +45,7 @@ func (p *Policy) isUsualStall(v *View, limit ticks.Ticks) bool {
 	return p.clock.Now-min(v.Group.pace.disk.since, v.Group.pace.machine.since) < min(2*p.longestStall(), p.clock.Span(limit))
 }
 
-// allCopy reports whether this host is copying its store to another backend, and every other voter is at least as unfit
+// allCopy reports whether this host is moving much of its store's data, and every other voter is at least as unfit
 // to lead. Such disks stall in turn, so transfers would only make the leadership circulate.
 func (p *Policy) allCopy(v *View) bool {
 	return p.stalls.copying && !v.hasVoterFitterThan(Copying)
