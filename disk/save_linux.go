@@ -33,8 +33,8 @@ type rawWrite struct {
 	syncedAt int64
 }
 
-// saveAtOnce writes and syncs one or two writes with the P released (see blocking_linux.go). If made is false it has
-// synced nothing, and the caller must repeat the writes with ordinary calls.
+// saveAtOnce writes and syncs one or two writes without holding a processor (P) of Go's scheduler: see
+// blocking_linux.go. If made is false it has synced nothing, and the caller must repeat the writes with ordinary calls.
 func saveAtOnce(writes ...Write) (made bool, longer time.Duration, err error) {
 	raw := make([]rawWrite, len(writes))
 	for i, w := range writes {

@@ -2,9 +2,10 @@ package disk
 
 import "time"
 
-// However little data a sync carries, it costs the disk a page or two and several operations, so even a light load can
-// use up a disk's quota. On a slow device, batches grow by themselves. Under a quota they do not: each sync is served
-// at once until the allowance is spent, and then none is served until the next period. A host that waits a millisecond
+// This file spaces the log's syncs out on a disk with an I/O quota. However little data a sync carries, it costs the
+// disk a page or two and several operations, so even a light load can use up the quota. On a device that is merely
+// slow, writes queue behind each sync and share the next. Under a quota they do not: each sync is served at once until
+// the allowance is spent, and then none is served until the quota's next period. A host that waits a millisecond
 // between syncs stays within the allowance, and avoids those stalls.
 const (
 	// These bound the least time between two syncs, which grows from firstSpacing while the disk stalls. A spacing
@@ -28,9 +29,9 @@ func (b *Budget) AwaitSync() {
 	}
 }
 
-// respace adjusts the spacing of syncs from the window that has just ended. The spacing grows only while more than a
-// third of the windows have a stall and bulk work is already at its floor. It never grows to where it would delay
-// writes much more than the stalls do.
+// respace adjusts the least time between two syncs, from the measurement window that has just ended. That time grows
+// only while more than a third of the windows have a stall and bulk I/O is already at its minimum rate. It never grows
+// to where it would delay writes much more than the stalls do.
 func (b *Budget) respace(bulkAtFloor bool) {
 	w := &b.window
 	others := (w.seconds - w.longest) / float64(max(w.syncs-1, 1))

@@ -78,7 +78,7 @@ func (b *instance) copyTo(next *instance, committed uint64) (lost bool, err erro
 		return next.commit()
 	}
 	// The old file still has the entries that were dropped since the last commit. Each of those is either outside its
-	// log now, or has its replacement in held.
+	// group's log now, or has its replacement among the uncommitted entries in b.held.
 	held := map[string][]byte{}
 	for _, h := range b.held {
 		held[string(h.key)] = h.body

@@ -66,8 +66,8 @@ func (b *instance) renewSome() (written int, err error) {
 }
 
 // renewNext stores the next entry again. It computes the key instead of reading it from a page, since a corrupt key
-// could overwrite an intact entry. An entry that is missing or fails its checksum is left for the scrub to find and for
-// its replica to replace.
+// could overwrite an intact entry. An entry that is missing or fails its checksum is left for the store's background
+// scan to find, and for its replica to replace.
 func (b *instance) renewNext() error {
 	s := &b.unrenewed[0]
 	if r := b.groups.Table[s.group]; r == nil {

@@ -86,7 +86,7 @@ func unlessDamaged(err error) error {
 	return err
 }
 
-// readPage is a [salvage.Reader].
+// readPage reads a group's consecutive entries from the pages in which they were found. It is a [salvage.Reader].
 func (v *salvager) readPage(group backend.GroupID, first uint64, pages []uint64, _ int) (entries []backend.Entry, err error) {
 	visit := func(_, value []byte) error {
 		v.lastKey = nil

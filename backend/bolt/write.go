@@ -11,7 +11,8 @@ import (
 const (
 	// maxHeldBytes bounds the open transaction, which is committed when it is full.
 	maxHeldBytes = 4 << 20
-	// keyBytes is what a key that is put or deleted counts for, besides its value.
+	// keyBytes is how much each key that is put or deleted adds to the estimated size of the open transaction, besides
+	// its value.
 	keyBytes = 64
 	// reclaimEntries is how many entries one step of Reclaim deletes.
 	reclaimEntries = 1024
@@ -20,8 +21,8 @@ const (
 // heldValue is an uncommitted entry: its key, and its value without the checksum.
 type heldValue struct{ key, body []byte }
 
-// write is like use, for changes. It commits when the transaction is full, and any error stops the backend instance
-// permanently.
+// write runs a change under the lock, as use does. It commits when the transaction is full, and any error stops the
+// backend instance permanently.
 func (b *instance) write(f func() error) error {
 	if b.options.ReadOnly {
 		return errReadOnly
@@ -89,7 +90,7 @@ func (b *instance) update(u *backend.Update, effect grouptable.Effect, entries [
 	return err
 }
 
-// put stores body under key, and updates the digest. bbolt refers to body until the commit.
+// put stores body under key, and updates the sum of all values' checksums. bbolt refers to body until the commit.
 func (b *instance) put(key, body []byte) error {
 	value := seal(key, body)
 	b.discount(key)
@@ -98,8 +99,8 @@ func (b *instance) put(key, body []byte) error {
 	return b.bucket.Put(key, value)
 }
 
-// discount subtracts the checksum of a key's current value from the digest. A damaged value may no longer have the
-// checksum that was added, so it forces a recount.
+// discount subtracts the checksum of a key's current value from the sum of all values' checksums. A damaged value may
+// no longer have the checksum that was added, so it forces the sum to be computed again.
 func (b *instance) discount(key []byte) {
 	if value := b.bucket.Get(key); value != nil {
 		_, err := unseal(key, value)
@@ -165,8 +166,8 @@ func (b *instance) commit() error {
 	return b.begin()
 }
 
-// Reclaim deletes entries that lie before their group's base. bbolt uses their
-// pages again, but its file never shrinks.
+// Reclaim deletes the entries that their groups have compacted. bbolt uses their pages again, but its file never
+// shrinks.
 func (b *instance) Reclaim() (more bool, err error) {
 	if b.options.ReadOnly {
 		return false, nil

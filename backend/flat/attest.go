@@ -8,8 +8,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// syncedName is the file that records how far the log has been durable. Unlike a marker frame, it is synced itself, and
-// damage to the end of the log does not affect it.
+// syncedName is the file that records how far the log has been durable. Unlike the empty frame that records the same
+// within the log, it is synced itself, and damage to the end of the log does not affect it.
 const syncedName = "SYNCED"
 
 // ordinal returns p as one number, which is higher for later positions in the log.

@@ -48,7 +48,7 @@ func decodeRecord(record []byte, s *segment, offset uint32, index uint64) (backe
 	return backend.Entry{}, damaged("entry %d, at byte %d of %s, fails its checksum", index, offset, s.path)
 }
 
-// appendHead appends the head of a change: its group, flags, cut, state and number of entries.
+// appendHead appends what precedes a change's entries: its group, flags, truncation index, state and number of entries.
 func appendHead(b []byte, c *change, entries int) []byte {
 	b = append(field.AppendUint(b, c.group), 0)
 	flags := len(b) - 1
@@ -95,7 +95,8 @@ type encoder struct {
 }
 
 // encode builds the frame of a batch, to be written at the given offset of s. finishFrame later fills in the header and
-// the seal's checksum. encode calls check with each change in turn, which returns the group's bounds after that change.
+// the second checksum. encode calls check with each change in turn, which returns the group's range of log indexes
+// after that change.
 func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32, check func(*change) (bounds, error)) error {
 	b := disk.Aligned(&enc.buffer, likelyBytes(batch), int64(offset))
 	b = append(b, make([]byte, headerBytes)...)
@@ -168,7 +169,8 @@ type decoder struct {
 	onEntry func(backend.Entry, spot)
 }
 
-// readBatch calls each with the changes in the body of a frame that ends at the given position. The spots are valid only during the call.
+// readBatch calls each with the changes in the body of a frame that ends at the given position. A change's list of
+// entry locations is valid only during the call.
 func (d *decoder) readBatch(body []byte, end position, each func(*change) error) (sequence uint64, _ error) {
 	r := field.NewReader(body)
 	sequence = r.Uint()
@@ -207,7 +209,7 @@ func (d *decoder) readChanges(r field.Reader, end position, each func(*change) e
 }
 
 // replay applies a change that was read from the disk, unless reading it failed with err, or it does not fit the
-// group's bounds.
+// group's range of log indexes.
 func (x *index) replay(c *change, err error) error {
 	if err == nil {
 		_, err = x.find(c.group).bounds().after(c)

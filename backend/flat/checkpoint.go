@@ -22,7 +22,8 @@ const (
 	indexMagic    = "afloat flat 1\n"
 	preambleBytes = len(indexMagic) + 8
 
-	// stateWeight is the approximate size of a state in a checkpoint, as a multiple of the size of one spot.
+	// stateWeight is the approximate size of a group's state in a checkpoint, as a multiple of the size of one entry's
+	// location.
 	stateWeight = 32
 )
 
@@ -33,7 +34,7 @@ type checkpoint struct {
 	changes  []change
 }
 
-// weight estimates the checkpoint's size, in spots.
+// weight estimates the checkpoint's size, in units of one entry's location.
 func (cp *checkpoint) weight() int {
 	weight := stateWeight
 	for _, c := range cp.changes {
@@ -44,7 +45,7 @@ func (cp *checkpoint) weight() int {
 	return weight
 }
 
-// weight estimates the size of a complete checkpoint of the index, in spots.
+// weight estimates the size of a complete checkpoint of the index, in units of one entry's location.
 func (x *index) weight() int {
 	return stateWeight + (1+stateWeight)*(len(x.groups)+x.savedTombstones.Len()+x.freshTombstones.Len()) + x.entries
 }
@@ -112,7 +113,7 @@ func (cp *checkpoint) indexFile(instance uint64) []byte {
 	return cp.appendFrame(littleEndian.AppendUint64([]byte(indexMagic), instance), instance, 0)
 }
 
-// appendSpots appends each spot as its distance from the one before, where it can.
+// appendSpots encodes the locations of entries, each as its distance from the one before, where it can.
 func appendSpots(b []byte, spots []spot) []byte {
 	var before spot
 	for _, at := range spots {
@@ -183,8 +184,8 @@ func (in *instance) loadIndex() (at position, err error) {
 			return at, damaged("the checkpoint before byte %d of the index file: %v", walk.offset, err)
 		}
 	}
-	// A torn last checkpoint loses nothing, because the segments that the previous checkpoint needs have not been
-	// retired yet.
+	// A torn last checkpoint loses nothing, because the segment files that the previous checkpoint needs have not been
+	// freed yet.
 	if walk.offset == uint32(preambleBytes) || walk.syncedFurther() {
 		return at, damaged("the checkpoint at byte %d of the index file fails its checksum", walk.offset)
 	}
@@ -208,7 +209,7 @@ func (in *instance) Renew() (bytes int, done bool, err error) {
 	return 0, true, in.saveCheckpoint()
 }
 
-// saveCheckpoint saves the index, and retires the segments that it does not need.
+// saveCheckpoint saves the index, and frees for reuse or deletion the segment files that it does not need.
 func (in *instance) saveCheckpoint() error {
 	r := &in.reclaimer
 	var (

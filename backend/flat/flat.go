@@ -25,7 +25,7 @@ import (
 const (
 	defaultSegmentBytes = 32 << 20
 	minSegmentBytes     = 64
-	// Two segments' worth and a batch must fit in a 32-bit offset.
+	// These limits ensure that a file of twice the segment size, plus one batch, fits in a 32-bit offset.
 	maxSegmentBytes = 1 << 30
 	maxBatchBytes   = 1 << 30
 )

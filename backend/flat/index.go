@@ -53,12 +53,12 @@ func (b bounds) after(c *change) (bounds, error) {
 type group struct {
 	id    backend.GroupID
 	state *backend.State
-	// spots has the entries after state.Base. Only Reclaim overwrites a spot, so
-	// Reclaim may read a copy of the list without the lock.
+	// spots has the file locations of the entries after state.Base. Only Reclaim overwrites a location, so Reclaim may
+	// read a copy of the list without the lock.
 	spots spotList
 
-	// The group's state and last index in the last checkpoint, and the index up
-	// to which the spots there are still right.
+	// savedState and savedLast are the group's state and last index in the last checkpoint. savedUpTo is the index up
+	// to which the entry locations there are still right.
 	savedState           *backend.State
 	savedLast, savedUpTo uint64
 }
@@ -83,7 +83,7 @@ type index struct {
 	// Tombstones are kept apart from groups. savedTombstones are in the last checkpoint, and freshTombstones must go
 	// into the next.
 	savedTombstones, freshTombstones tombstones.Set
-	// liveBytes has, by segment, the size of the records that a spot points to. It holds no zeros.
+	// liveBytes has, by segment, the total size of the entries in it that are still part of a log. It holds no zeros.
 	liveBytes map[uint32]int64
 }
 
@@ -114,7 +114,7 @@ func (x *index) erase(g *group) {
 	}
 }
 
-// apply makes a change that [bounds.after] allows.
+// apply makes a change to the index. The caller must have validated it with [bounds.after].
 func (x *index) apply(c *change) {
 	g := x.find(c.group)
 	if g != nil && g.state.Removed != 0 {
@@ -159,7 +159,8 @@ func (x *index) discount(g *group, start, end int) {
 	}
 }
 
-// count adds spots to the totals, or takes them out if sign is -1.
+// count adds the entries at the given locations to the totals of live entries and bytes, or takes them out if sign is
+// -1.
 func (x *index) count(spots []spot, sign int) {
 	x.entries += sign * len(spots)
 	for len(spots) > 0 {
@@ -173,9 +174,8 @@ func (x *index) count(spots []spot, sign int) {
 	}
 }
 
-// relocate points an entry at a copy of its record, unless the entry has been
-// dropped or replaced since it was copied. A spot is never used twice, so an
-// entry that still has the old spot is the one that was copied.
+// relocate points an entry at a copy of its record, unless the entry has been dropped or replaced since it was copied.
+// A file location is never used twice, so an entry that still has the old location is the one that was copied.
 func (x *index) relocate(m move) {
 	g := x.groups[m.group]
 	b := g.bounds()

@@ -42,8 +42,8 @@ func (fs *frames) turnBack(confirmed func(frame) bool) (at int, ok bool) {
 	return headerBytes + at, ok
 }
 
-// mendFrame repairs, in memory, one flipped bit of the synced frame at which a walk has stopped, provided that the
-// frame's second checksum (its seal) confirms the repair.
+// mendFrame repairs, in memory, one flipped bit of the synced frame at which reading has stopped, provided that the
+// frame's second checksum confirms the repair.
 func (in *instance) mendFrame(s *segment, walk frames) bool {
 	at, ok := walk.turnBack(frame.isSealed)
 	if ok {

@@ -74,11 +74,9 @@ func (in *instance) sparse(scarce bool) (chosen []*segment) {
 	return chosen
 }
 
-// moveOutOf copies the live entries of some segments to a new one.
-//
-// Nothing is written to the log. A copy takes effect only through the index, which accepts it only if the entry is
-// still live, so a move cannot bring back a dropped entry. The originals stay until a checkpoint has recorded the new
-// spots.
+// moveOutOf copies the live entries of some segments to a new one. Nothing is written to the log. A copy takes effect
+// only through the index, which accepts it only if the entry is still live, so a move cannot bring back a dropped
+// entry. The originals stay until a checkpoint has recorded the new locations.
 //
 // An entry that cannot be read stays where it is, and so does its segment. The other entries are still moved, and the
 // first unreadable one is returned as the error.
@@ -129,7 +127,7 @@ type source struct {
 	paced disk.File
 }
 
-// copier writes the entries that it finds in its sources to a target, group by group.
+// copier copies the live entries of some segment files (sources) into a new one (target), group by group.
 type copier struct {
 	sources map[uint32]source
 	target  *segment

@@ -51,8 +51,8 @@ func (in *instance) noteFailedRead(s *segment) {
 	}
 }
 
-// pin returns the spots of enough entries to reach maxBytes, and the segments that hold them, in order. It counts the
-// caller as a reader of each segment, which keeps the file from being reused.
+// pin returns the file locations of enough entries to reach maxBytes, and the segments that hold them, in order. It
+// counts the caller as a reader of each segment, which keeps the file from being reused.
 func (in *instance) pin(id backend.GroupID, first, last uint64, maxBytes int) (spots []spot, pinned []*segment, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -81,7 +81,7 @@ func (in *instance) pin(id backend.GroupID, first, last uint64, maxBytes int) (s
 	return spots, pinned, nil
 }
 
-// neighbours returns how many of the first spots are worth fetching in one read.
+// neighbours returns how many of the first entry locations are close enough to be fetched in one read.
 func neighbours(spots []spot) int {
 	for n := 1; n < len(spots); n++ {
 		at, before := spots[n], spots[n-1]
@@ -93,7 +93,7 @@ func neighbours(spots []spot) int {
 	return len(spots)
 }
 
-// readEntries appends the consecutive entries at neighbouring spots, read through f.
+// readEntries reads consecutive entries that lie close together in the segment, through f, and appends them.
 func (s *segment) readEntries(entries []backend.Entry, f disk.File, spots []spot, first uint64) ([]backend.Entry, error) {
 	start := spots[0].offset
 	b := make([]byte, spots[len(spots)-1].end()-start)

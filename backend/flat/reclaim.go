@@ -19,13 +19,13 @@ type reclaimer struct {
 	sync.Mutex
 	saved      position // of the last checkpoint
 	indexBytes int64
-	// indexWeight is the total weight of the checkpoints in the index file. It is 0 if the file must be replaced
-	// instead of extended, because this process has not seen all of it synced.
+	// indexWeight is the estimated total size of the checkpoints in the index file. It is 0 if the file must be
+	// replaced instead of extended, because this process has not seen all of it synced.
 	indexWeight int
 	// retired are the segments that no recovery will need. Reads of them may still be under way.
 	retired []*segment
-	// undeleted are retired segments whose deletion has failed. They are retried last, so that they hold up no other
-	// work.
+	// undeleted lists the unneeded segments whose deletion has failed. They are retried last, so that they hold up no
+	// other work.
 	undeleted []*segment
 	movesTurn bool
 }
@@ -72,8 +72,8 @@ func (in *instance) plan() func() error {
 	if s := in.surplus(scarce); s != nil {
 		return func() error { return in.remove(s) }
 	}
-	// When both are due, moves and checkpoints take turns. So a busy log cannot starve the moves, and a move that keeps
-	// failing cannot starve the checkpoints.
+	// When both are due, emptying sparse segments and saving a checkpoint take turns. So a busy log cannot starve the
+	// first, and an emptying that keeps failing cannot starve the checkpoints.
 	sparse := in.sparse(scarce)
 	due := r.saved.segment != in.tail.segment || len(in.unneeded()) > 0 || in.mustSkipReplay()
 	switch {
@@ -114,7 +114,7 @@ func (in *instance) unneeded() (segments []*segment) {
 	return segments
 }
 
-// idleRetired returns the oldest retired segment that nobody is reading.
+// idleRetired returns the oldest segment that no recovery needs and nobody is reading.
 func (in *instance) idleRetired() *segment {
 	for _, s := range in.reclaimer.retired {
 		if s.readers.Load() == 0 {
@@ -124,7 +124,7 @@ func (in *instance) idleRetired() *segment {
 	return nil
 }
 
-// surplus returns a retired segment that is not worth keeping for reuse, or may have a bad sector.
+// surplus returns a segment that is no longer needed, and is not worth keeping for reuse or may have a bad sector.
 func (in *instance) surplus(scarce bool) *segment {
 	for _, s := range in.reclaimer.retired {
 		if size := s.size.Load(); s.readers.Load() == 0 && (s.stuckAt != 0 || size < in.segmentBytes/2 || size > 2*in.segmentBytes) {
@@ -137,7 +137,7 @@ func (in *instance) surplus(scarce bool) *segment {
 	return nil
 }
 
-// forget closes a retired segment whose file is gone or renamed, and stops tracking it.
+// forget closes an unneeded segment whose file is gone or renamed, and stops tracking it.
 func (in *instance) forget(s *segment) {
 	s.file.Close() // it has nothing to write that matters
 	in.resize(s, 0)
@@ -156,7 +156,7 @@ func (in *instance) remove(s *segment) error {
 	return nil
 }
 
-// prepareSpare makes the log's next segment, out of a retired one if it can.
+// prepareSpare makes the log's next segment, by reusing an unneeded one if it can.
 func (in *instance) prepareSpare() (err error) {
 	var spare *segment
 	if old := in.idleRetired(); old == nil {

@@ -151,8 +151,8 @@ func (in *instance) replayLog(at position) (doubt doubtful, err error) {
 	}
 }
 
-// checkTail decides whether a walk has stopped at a torn write or at damage. It returns ErrDamaged if anything proves
-// that the log was once durable beyond that point.
+// checkTail decides whether the replay of the log has stopped at a torn write or at damage. It returns ErrDamaged if
+// anything proves that the log was once durable beyond that point.
 func (in *instance) checkTail(s *segment, walk frames) error {
 	if walk.syncedFurther() {
 		return damaged("the batch at byte %d of %s was synced, and fails its checksum", walk.offset, s.path)
@@ -177,7 +177,8 @@ func (in *instance) logsAfter(id uint32) []*segment {
 	return slices.DeleteFunc(all, func(s *segment) bool { return s.id <= id || s.kind != logKind })
 }
 
-// checkSpots finds missing and shortened segments without reading them.
+// checkSpots checks that every indexed entry lies within an existing segment file, which finds missing and shortened
+// files without reading them.
 func (in *instance) checkSpots() error {
 	var s *segment
 	for _, g := range in.groups() {

@@ -11,9 +11,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// salvage reads the checkpoints up to the first damaged one. From the log after them it reads every intact frame, and
-// every intact part (parts.go) of the damaged frames. A frame's checksums cover its backend instance, file and offset,
-// so a frame that passes them is genuine wherever it is found.
+// salvage recovers what it can of a damaged backend. It reads the checkpoints up to the first damaged one. From the log
+// after them it reads every intact frame, and every change in a damaged frame whose own checksum is intact (parts.go).
+// A frame's checksums cover its backend's id, file and offset, so a frame that passes them is genuine wherever it is
+// found.
 func (t tuning) salvage(o backend.Options) (backend.Remains, error) {
 	in := t.newInstance(salvage.Options(o))
 	remains, err := in.collect()
@@ -117,7 +118,7 @@ func (fs *frames) skipToHeader() bool {
 	return skip >= 0
 }
 
-// readSpots is a [salvage.Reader].
+// readSpots reads consecutive entries from their file locations. It is a [salvage.Reader].
 func (in *instance) readSpots(_ backend.GroupID, first uint64, spots []spot, maxBytes int) ([]backend.Entry, error) {
 	n := 1
 	for bytes := int(spots[0].length); n < len(spots) && bytes < maxBytes && neighbours(spots[n-1:n+1]) == 2; n++ {

@@ -12,10 +12,9 @@ func (s spot) end() uint32 { return s.offset + s.length }
 
 const pageSpots = 1024
 
-// spotList is a queue of spots, kept in pages so that a long one grows without being copied.
-//
-// Adding and dropping never overwrite memory that the list has used. A copy of the struct is therefore a snapshot, as
-// long as nobody writes through a pointer from [spotList.at].
+// spotList is a queue of entry locations, kept in pages so that a long one grows without being copied. Adding and
+// dropping never overwrite memory that the list has used. A copy of the struct is therefore a snapshot, as long as
+// nobody writes through a pointer from [spotList.at].
 type spotList struct {
 	full [][]spot // pages of pageSpots spots each
 	last []spot   // the last page, which is not full
@@ -24,7 +23,7 @@ type spotList struct {
 
 func (l *spotList) len() int { return len(l.full)*pageSpots + len(l.last) - l.skip }
 
-// from returns the spots from the ith to the end of its page.
+// from returns the entry locations from the ith to the end of its page.
 func (l *spotList) from(i int) []spot {
 	if i += l.skip; i/pageSpots < len(l.full) {
 		return l.full[i/pageSpots][i%pageSpots:]
@@ -34,7 +33,7 @@ func (l *spotList) from(i int) []spot {
 
 func (l *spotList) at(i int) *spot { return &l.from(i)[0] }
 
-// runs yields the spots from start up to end, a page at a time.
+// runs yields the entry locations from start up to end, a page at a time.
 func (l *spotList) runs(start, end int) iter.Seq[[]spot] {
 	return func(yield func([]spot) bool) {
 		for i := start; i < end; {
@@ -56,7 +55,7 @@ func (l *spotList) push(spots []spot) {
 	}
 }
 
-// keepFirst drops all but the first n spots.
+// keepFirst drops all but the first n entry locations.
 func (l *spotList) keepFirst(n int) {
 	end := l.skip + n
 	if page := end / pageSpots; page < len(l.full) {

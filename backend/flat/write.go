@@ -109,7 +109,8 @@ func (in *instance) apply(batch backend.Batch) error {
 	return nil
 }
 
-// check refuses a change that breaks the contract, since no start could replay it. It returns the bounds that the change leaves.
+// check refuses a change that breaks the backend contract, since no start could replay it. It returns the group's range
+// of log indexes after the change.
 func (in *instance) check(c *change) (bounds, error) {
 	b, seen := in.writer.pending[c.group]
 	if !seen {

@@ -23,8 +23,8 @@ import (
 
 const (
 	duplicatePrefix, duplicateSuffix = "CURRENT.", ".dbtmp"
-	// duplicateSlackBytes is the space that must stay free after a duplicate is written, so that duplicates never take
-	// space that a write may need.
+	// duplicateSlackBytes is the space that must stay free after an sstable's spare copy is written, so that such
+	// copies never take space that a write may need.
 	duplicateSlackBytes = 32 << 20
 )
 
@@ -32,21 +32,21 @@ func duplicateOf(table string) string {
 	return filepath.Join(filepath.Dir(table), duplicatePrefix+strings.TrimSuffix(filepath.Base(table), ".sst")+duplicateSuffix)
 }
 
-// tableOf returns the name of the table that a file is the duplicate of, if it is one.
+// tableOf returns the name of the sstable that a file is the spare copy of, if it is one.
 func tableOf(name string) (table string, ok bool) {
 	number, ok := strings.CutPrefix(name, duplicatePrefix)
 	return strings.TrimSuffix(number, duplicateSuffix) + ".sst", ok
 }
 
-// stampOf returns the trailer of a duplicate. It has the backend instance's id, and a checksum of the table's name and
-// contents.
+// stampOf returns the trailer of an sstable's spare copy. It has the backend's id, and a checksum of the sstable's name
+// and contents.
 func (fsys *files) stampOf(table string, content []byte) []byte {
 	sum := crc32.Update(crc32.ChecksumIEEE([]byte(filepath.Base(table))), crc32.IEEETable, content)
 	return syncguard.AppendStamp(nil, fsys.instance, uint64(sum))
 }
 
-// duplicate writes a table's duplicate if it can, and does not sync it. A torn duplicate counts as missing, and the
-// scrub writes it again.
+// duplicate writes a spare copy of an sstable if it can, and does not sync it. A torn copy counts as missing, and the
+// background scan for damage writes it again.
 func (fsys *files) duplicate(through disk.FS, table string, content []byte) {
 	if !fsys.hasRoomForDuplicate(len(content)) {
 		return
@@ -80,8 +80,8 @@ func (b *instance) dropDuplicates(ctx context.Context) {
 	}
 }
 
-// isDurable syncs a table, reads it back from the device, and reports whether it is intact and matches its duplicate.
-// If a sync has failed, an earlier repair may have reached only the page cache.
+// isDurable syncs an sstable, reads it back from the device, and reports whether it is intact and matches its spare
+// copy. If a sync has failed, an earlier repair may have reached only the page cache.
 func (b *instance) isDurable(table string) bool {
 	f, err := b.options.FS.Edit(table)
 	if err != nil {
@@ -94,7 +94,7 @@ func (b *instance) isDurable(table string) bool {
 	return err == nil && b.files.lostContent(table) == nil
 }
 
-// readDuplicate returns the contents of a table as its duplicate has them, or nil if the duplicate is missing or fails
+// readDuplicate returns the contents of an sstable as its spare copy has them, or nil if that copy is missing or fails
 // its checksum.
 func (fsys *files) readDuplicate(through disk.FS, table string) []byte {
 	b, _ := disk.ReadFile(through, duplicateOf(table))
@@ -104,7 +104,8 @@ func (fsys *files) readDuplicate(through disk.FS, table string) []byte {
 	return nil
 }
 
-// lostContent returns a table's correct contents if the table differs from an intact duplicate, and nil otherwise.
+// lostContent returns an sstable's correct contents if the sstable differs from an intact spare copy, and nil
+// otherwise.
 func (fsys *files) lostContent(table string) []byte {
 	content := fsys.readDuplicate(fsys.FS, table)
 	if found, _ := disk.ReadFile(fsys.FS, table); bytes.Equal(found, content) {
@@ -132,9 +133,11 @@ func (b *instance) rewrite(table string, content []byte) error {
 }
 
 // prepareDuplicates runs before Pebble is opened, with the list of the folder's files. With Options.Mend it restores
-// lost and damaged tables; a read-only instance does so by reading the duplicate in the table's place. A writable
-// instance also removes the duplicates whose table is gone. It has already passed a read-only trial (trial.go), so it
-// needs none of those tables.
+// lost and damaged sstables from their spare copies; a read-only backend does so by reading the copy in the sstable's
+// place.
+//
+// A writable backend also removes the copies whose sstable is gone. It has already been opened once read-only
+// (trial.go), so it needs none of those sstables.
 func (b *instance) prepareDuplicates(list []disk.Info) error {
 	o, present := b.options, map[string]bool{}
 	for _, info := range list {
@@ -164,8 +167,8 @@ func (b *instance) prepareDuplicates(list []disk.Info) error {
 	return nil
 }
 
-// restoreTable repairs a table of a running instance from its duplicate. It reports no failure, since the next read of
-// the table will.
+// restoreTable repairs an sstable from its spare copy while the backend runs. It reports no failure, since the next
+// read of the sstable will.
 func (b *instance) restoreTable(table string) {
 	if filepath.Ext(table) != ".sst" || b.options.ReadOnly || b.fuse.Cause() != nil {
 		return

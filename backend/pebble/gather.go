@@ -24,7 +24,7 @@ type gathered struct {
 	memory *[]byte // nil while there are no bytes
 }
 
-// gather is Write for a log or a value file.
+// gather implements Write for a write-ahead log or a blob file, by buffering the bytes.
 func (f *file) gather(p []byte) {
 	for g := &f.gathered; len(p) > 0; {
 		if g.memory == nil {
@@ -39,8 +39,8 @@ func (f *file) gather(p []byte) {
 	}
 }
 
-// writeGathered writes the buffered bytes. A failure is not returned, but stops the backend (it blows the fuse). If
-// maySync is set and the file is a log that this write does not grow, the same step syncs it.
+// writeGathered writes the buffered bytes. A failure is not returned, but stops the backend. If maySync is set and the
+// file is a write-ahead log that this write does not grow, the same step syncs it.
 func (f *file) writeGathered(maySync bool) (synced bool) {
 	g := f.gathered
 	if g.memory == nil {

@@ -16,10 +16,12 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Only the manifest says which value files a table refers to, and a value does not name its group. Without the
-// manifest, a table's entries could not be told from another group's, so the manifest has a duplicate too. Only a
-// salvage reads that duplicate, as a hint of where to look. It is named like the duplicate of a table. No table has a
-// manifest's number, so every build's Open removes it along with the other duplicates that have no table.
+// Only the manifest says which blob files an sstable refers to, and a value in a blob file does not name its group.
+// Without the manifest, one group's entries could not be told from another's, so the manifest has a spare copy too.
+// Only the salvage of a damaged backend reads that copy, as a hint of where to look.
+//
+// It is named like the spare copy of an sstable. No sstable has a manifest's number, so every build's Open removes it
+// along with the other copies that have no sstable.
 
 const (
 	manifestPrefix = "MANIFEST-"
@@ -27,7 +29,7 @@ const (
 	manifestMarker, formatMarker = "marker.manifest.", "marker.format-version."
 )
 
-// duplicateOfManifest returns the path of a file's duplicate, if it is a manifest.
+// duplicateOfManifest returns the path of a file's spare copy, if the file is a manifest.
 func duplicateOfManifest(path string) (duplicate string, ok bool) {
 	number, ok := strings.CutPrefix(filepath.Base(path), manifestPrefix)
 	if !ok {
@@ -36,7 +38,8 @@ func duplicateOfManifest(path string) (duplicate string, ok bool) {
 	return duplicateOf(filepath.Join(filepath.Dir(path), number)), true
 }
 
-// duplicateManifest brings the duplicate up to date if this is a manifest, and if it can. It does not sync it.
+// duplicateManifest brings the file's spare copy up to date, if this is a manifest, and if it can. It does not sync the
+// copy.
 func (f *file) duplicateManifest() {
 	fsys := f.files
 	path, ok := duplicateOfManifest(f.Name)
@@ -61,7 +64,7 @@ func (f *file) duplicateManifest() {
 	_ = to.Close()
 }
 
-// dropDuplicateOfManifest removes the manifest's duplicate, if the manifest on the device matches what was written.
+// dropDuplicateOfManifest removes the manifest's spare copy, if the manifest on the device matches what was written.
 func (fsys *files) dropDuplicateOfManifest() {
 	for path, written := range fsys.copies.all() {
 		duplicate, ok := duplicateOfManifest(path)

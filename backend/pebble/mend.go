@@ -48,9 +48,10 @@ func isSealed(record []byte) bool {
 		crc32.ChecksumIEEE(record[batchHeaderBytes:end]) == binary.BigEndian.Uint32(record[end+2:])
 }
 
-// isConfirmed reports whether a record of the log passes a second check. A commit must match its seal, and a witness
-// (recover.go) must have two equal stamps. Neither check covers Pebble's sequence number for the batch. But a commit
-// with a wrong number is skipped or hides later commits, which the count of commits reveals.
+// isConfirmed reports whether a record of the write-ahead log passes a second check. A commit must match its second
+// checksum, and a record of how many commits were synced (recover.go) must have two equal halves. Neither check covers
+// Pebble's sequence number for the batch. But a commit with a wrong number is skipped or hides later commits, which the
+// count of commits reveals.
 func isConfirmed(record []byte) bool {
 	const numberBytes = 8
 	stamps, noKeys := bytes.CutPrefix(record[min(numberBytes, len(record)):], []byte{0, 0, 0, 0, byte(pebble.InternalKeyKindLogData), byte(witnessBytes)})

@@ -7,9 +7,9 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// The store reads each batch back from a mirror as soon as it is applied. An iterator would first read a block from
-// every level of the tree, and no block is cached, whereas a lookup of one key ends in the memtable. So the backend
-// instance remembers the keys of its newest commit, and looks those up.
+// While this backend mirrors another, the store reads each batch back as soon as it is applied. An iterator would first
+// read a block from every level of the LSM tree, and no block is cached, whereas a lookup of one key ends in the
+// memtable. So the backend remembers the keys of its newest commit, and looks those up.
 
 // mostLookups is about how many lookups cost as much as placing an iterator does.
 const mostLookups = 128
@@ -24,8 +24,8 @@ func (r runPlace) compare(s runPlace) int {
 	return cmp.Or(cmp.Compare(r.group, s.group), cmp.Compare(r.last, s.last))
 }
 
-// lookUpNewest returns the entries from first to last if the newest commit has them in a few runs, and nil otherwise.
-// It also returns nil after any failure. The caller then uses an iterator, which reports the error.
+// lookUpNewest returns the entries from first to last if the newest commit has stored them under a few keys, and nil
+// otherwise. It also returns nil after any failure. The caller then uses an iterator, which reports the error.
 func (b *instance) lookUpNewest(reader *spillReader, group backend.GroupID, first, last uint64) (entries []backend.Entry) {
 	runs, commits := b.newestRuns(group, first, last)
 	for _, run := range runs {

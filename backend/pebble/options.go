@@ -24,8 +24,8 @@ const blockBytes = 16 << 10
 
 type settings struct {
 	memtableBytes int64
-	// spillBytes is the size from which a batch's entries go to a spill file (spill.go). From this size on, writing
-	// them twice takes longer than one more sync.
+	// spillBytes is the size from which a batch's entries are written once, to a file outside Pebble (spill.go). From
+	// this size on, Pebble's writing them twice takes longer than one more sync.
 	spillBytes int
 }
 
@@ -37,7 +37,7 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 	o.FS, o.ErrorIfNotExists = b.files, !b.options.Create
 	b.listen(o.EventListener)
 	// The cache is made too small for any block. An entry is seldom read twice, and a cached block would hide damage
-	// from the scrub.
+	// from the store's background scan.
 	o.CacheSize = 1
 	o.MemTableSize, o.MemTableStopWritesThreshold = uint64(s.memtableBytes), memtables
 	o.MaxOpenFiles, o.MaxManifestFileSize = 512, 8<<20

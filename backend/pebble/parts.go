@@ -22,7 +22,8 @@ const (
 	partEndBytes = partTagBytes + 8 + 4 + crc32.Size
 )
 
-// endPart ends the part that begins at an offset in a batch.
+// endPart appends the length and checksum of the update that begins at offset start in a batch, so that it can be
+// salvaged by itself.
 func endPart(changes *pebble.Batch, start int, instance, commit uint64) {
 	part := changes.Repr()[start:]
 	end := binary.BigEndian.AppendUint64(make([]byte, 0, partEndBytes), instance)
@@ -35,11 +36,11 @@ func partSum(part []byte, commit uint64) uint32 {
 	return crc32.Update(uint32(commit)^uint32(commit>>32), castagnoli, part)
 }
 
-// soundParts searches a log, or a prefix of one, for the intact parts of the wanted commits. It does not rely on the
-// lengths or checksums in chunk headers, so a damaged header hides nothing.
+// soundParts searches a write-ahead log, or a prefix of one, for the updates of the wanted commits whose own checksum
+// is intact. It does not rely on the lengths or checksums in chunk headers, so a damaged header hides nothing.
 func soundParts(log []byte, instance uint64, wanted func(number uint64) bool) (commits []commit) {
-	// The blocks are joined without their first headers, since only the header that begins a block can interrupt a
-	// part.
+	// The blocks are joined without their first headers, since only the header that begins a block can interrupt an
+	// update's bytes.
 	var b []byte
 	for block := range slices.Chunk(log, logBlockBytes) {
 		if len(block) > longHeaderBytes {

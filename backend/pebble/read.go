@@ -157,7 +157,7 @@ func upTo(entries []backend.Entry, maxBytes int) (_ []backend.Entry, left int) {
 	return entries, maxBytes
 }
 
-// appendRunAt appends a copy of the run that an iterator is at.
+// appendRunAt appends copies of the entries that are stored under the iterator's current key.
 func (r *spillReader) appendRunAt(entries []backend.Entry, it *pebble.Iterator, group backend.GroupID) ([]backend.Entry, error) {
 	value, err := valueOf(it)
 	if err != nil {

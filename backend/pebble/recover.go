@@ -57,8 +57,9 @@ func (b *instance) prepare() error {
 	if newestLog == "" {
 		return nil
 	}
-	// Only the newest log is searched for witnesses, since Pebble itself refuses damage in older logs. Pebble is about
-	// to replace this log, so the count that it proves is first recorded in SYNCED.
+	// Only the newest write-ahead log is searched for records of how many commits were synced, since Pebble itself
+	// refuses damage in older logs. Pebble is about to replace this log, so the count that it proves is first recorded
+	// in the file SYNCED.
 	commits, err := lastWitness(o.FS, filepath.Join(dir, newestLog), o.Instance)
 	if err != nil {
 		return err
@@ -68,9 +69,9 @@ func (b *instance) prepare() error {
 
 const witnessBytes = 2 * syncguard.StampBytes
 
-// witness returns the record that goes into the log with each sync, and says how many commits the previous sync made
-// durable. It holds the same stamp twice. That distinguishes it from the single stamp that ends a table's duplicate,
-// which has a checksum in place of the count.
+// witness returns the record that goes into the write-ahead log with each sync, and says how many commits the previous
+// sync made durable. It holds the same checksummed count twice. That distinguishes it from the trailer of an sstable's
+// spare copy, which has the same layout once, with a checksum in place of the count.
 func (b *instance) witness() []byte {
 	once := syncguard.AppendStamp(make([]byte, 0, witnessBytes), b.options.Instance, b.folder.Synced())
 	return append(once, once...)
@@ -82,10 +83,10 @@ func decodeWitness(b []byte) (instance, commits uint64, ok bool) {
 	return instance, commits, ok && bytes.HasPrefix(b[syncguard.StampBytes:], b[:syncguard.StampBytes])
 }
 
-// lastWitness returns the highest count of synced commits that any witness in a log reports. It searches the raw bytes,
-// so that damage cannot hide a later witness. After a power loss those bytes may include old blocks of other files,
-// such as the last block of a duplicate. A witness is written only once it is true, so one that is left from an earlier
-// log is true too.
+// lastWitness returns the highest count of synced commits that any record in a write-ahead log reports. It searches the
+// raw bytes, so that damage cannot hide a later record. After a power loss those bytes may include old blocks of other
+// files, such as the last block of an sstable's spare copy. A count is written only once it is true, so one that is
+// left from an earlier log is true too.
 func lastWitness(fsys disk.FS, path string, instance uint64) (commits uint64, err error) {
 	f, err := fsys.Open(path)
 	if err != nil {
@@ -146,9 +147,9 @@ func (b *instance) load() error {
 	return err
 }
 
-// refuseLostKeys fails if a table is damaged and has no intact duplicate. Every compaction of that table would stop the
-// backend instance, so Open refuses, and the store salvages the instance instead. Reading every table is cheap, since
-// tables hold little more than keys.
+// refuseLostKeys fails if an sstable is damaged and has no intact spare copy. Every compaction of that sstable would
+// stop the backend, so Open refuses, and the store salvages what is readable instead. Reading every sstable is cheap,
+// since they hold little more than keys.
 func (b *instance) refuseLostKeys() error {
 	paths, err := b.tables()
 	for _, path := range paths {

@@ -18,16 +18,18 @@ import (
 // cost is per key, so runs save most of it when a batch has many entries of one group.
 //
 // A group's runs do not overlap, and the last run ends with the group's last entry. The first run may begin with
-// entries at or before the base, which reads skip, so advancing the base needs no read. A cut inside a run rewrites the
-// part of that run before the cut.
+// entries that have been compacted, which reads skip, so compacting the log needs no read. A truncation inside a run
+// rewrites the part of that run that remains.
 
 const (
-	// runsFormat is the store's format from which a run may have more than one entry, or be spilled. Version 0.0.6 can read neither.
+	// runsFormat is the store's on-disk format from which one key may hold several entries, or point to entries in a
+	// separate file. Version 0.0.6 can read neither.
 	runsFormat = 2
-	// runBytes bounds a run of several entries. It is the size of a block, since a block is read, and lost to damage,
-	// as a whole anyway.
+	// runBytes bounds the size of several entries that are stored under one key. It is the size of a block, since a
+	// block is read, and lost to damage, as a whole anyway.
 	runBytes = blockBytes
-	// maxRunEntries is part of the format: it bounds how far beyond an entry the key of its run can be.
+	// maxRunEntries is the most entries that are stored under one key, which is that of the last. It is part of the
+	// on-disk format, since a read looks only this far beyond an entry for its key.
 	maxRunEntries = 1024
 )
 
@@ -57,7 +59,7 @@ func appendRun(entries []backend.Entry, key, value []byte, group backend.GroupID
 }
 
 // tail is the entries that one batch appends to one group's log, in pieces. No piece is empty, and each continues the
-// previous piece, unless a new base has dropped that one.
+// previous piece, unless a compaction in the same batch has dropped that one.
 type tail [][]backend.Entry
 
 // before returns the tail without the entries from an index on.
@@ -72,8 +74,8 @@ func (t tail) before(index uint64) tail {
 	return t
 }
 
-// runs yields the entries after base, in runs of at most mostEntries entries and about mostBytes bytes. Each run is
-// built in scratch, and is valid only until the next.
+// runs yields the entries after base, in slices of at most mostEntries entries and about mostBytes bytes, each to be
+// stored under one key. Each slice is built in scratch, and is valid only until the next.
 func (t tail) runs(base uint64, mostEntries, mostBytes int, scratch *[]backend.Entry) iter.Seq[[]backend.Entry] {
 	return func(yield func([]backend.Entry) bool) {
 		run, bytes := (*scratch)[:0], 0
@@ -99,7 +101,7 @@ func (t tail) runs(base uint64, mostEntries, mostBytes int, scratch *[]backend.E
 	}
 }
 
-// stageRuns adds the entries of t that follow base to a Pebble batch, in runs of at most mostEntries entries.
+// stageRuns adds the entries of t that follow base to a Pebble batch, with at most mostEntries entries under each key.
 func (b *instance) stageRuns(changes *pebble.Batch, group backend.GroupID, t tail, base uint64, mostEntries int) {
 	for run := range t.runs(base, mostEntries, runBytes, &b.run) {
 		b.scratch = b.scratch[:0]
@@ -115,9 +117,11 @@ func (b *instance) stageRun(changes *pebble.Batch, at runPlace, value []byte) {
 	b.newest = append(b.newest, at)
 }
 
-// survivors returns the entries before a cut that share a stored run with the entry at the cut, and so must be written
-// again. The entry before the cut must be stored. If the run is damaged, that entry's key gets an empty value, so the
-// log keeps its length and the survivors still read as damaged. An I/O error from the disk is returned.
+// survivors is for a truncation of a log at index cut. It returns the earlier entries that are stored under the same
+// key as the entry at cut, and so must be written again. The entry before cut must be stored.
+//
+// If the value is damaged, that entry's key gets an empty value, so the log keeps its length and those entries still
+// read as damaged. An I/O error from the disk is returned.
 func (b *instance) survivors(changes *pebble.Batch, group backend.GroupID, cut uint64) ([]backend.Entry, error) {
 	it, err := b.db.NewIter(runsOf(group, cut-1, cut-1))
 	if err != nil {

@@ -27,16 +27,16 @@ import (
 // each lost one. The log is parsed here, since Pebble stops at the first damage. If commits are missing, the states are
 // also read directly from every intact table, since the manifest may have lost track of some tables.
 
-// loggedRun is the key and the value of a run in Pebble's log.
+// loggedRun is a key, and the consecutive entries stored under it, as found in Pebble's write-ahead log.
 type loggedRun struct{ key, value []byte }
 
-// salvager collects what can be read of a damaged instance. It locates an entry from the log by its run, and an entry
-// in a table by nil.
+// salvager collects what can be read of a damaged backend. It locates an entry from the write-ahead log by its
+// loggedRun, and an entry in an sstable by nil.
 type salvager struct {
 	*instance
 	view  *tablesOnly
 	found salvage.Index[*loggedRun]
-	// damaged has the paths of the tables that fail a checksum, and have no duplicate.
+	// damaged has the paths of the sstables that fail a checksum, and have no spare copy.
 	damaged map[string]bool
 	// loose has each group's newest state record in any intact table, whether or not the manifest names that table.
 	// looseCommits is the highest commit number in those tables.
@@ -244,8 +244,8 @@ func (v *salvager) collectTables(s settings) (whole bool, err error) {
 func (v *salvager) collectKeys(group backend.GroupID, first uint64) {
 	if it, err := v.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(group, first), UpperBound: endOfEntries(group)}); err == nil {
 		for valid := it.First(); valid; valid = it.Next() {
-			// Only a run's value says where the run begins, so it is assumed to begin as early as it can. If entries
-			// before it are in fact missing, reading them fails.
+			// A key names only the last of the entries stored under it, so they are assumed to begin as early as they
+			// can. If some are in fact missing, reading them fails.
 			last := indexOf(it.Key())
 			for first = max(first, last-min(last, maxRunEntries)+1); first <= last; first++ {
 				v.found.Add(group, first, nil)
@@ -292,7 +292,7 @@ func (v *salvager) collectLooseStates() {
 	v.found.Gap()
 }
 
-// read is a [salvage.Reader].
+// read reads consecutive entries from the write-ahead log or the sstables. It is a [salvage.Reader].
 func (v *salvager) read(group backend.GroupID, first uint64, values []*loggedRun, maxBytes int) (entries []backend.Entry, err error) {
 	reader := v.newSpillReader()
 	defer reader.close()

@@ -77,14 +77,14 @@ type commit struct {
 	number uint64
 	batch  []byte
 	end    int // in the log
-	// parts has the intact parts (parts.go) of a damaged commit, whose batch is nil.
+	// parts has those updates of a damaged commit whose own checksum is intact (parts.go). batch is then nil.
 	parts [][]byte
 	// next is the intact prefix of the following record, if that record is damaged.
 	next []byte
 }
 
-// appendCommits appends the commits of one log to those of the earlier logs. Of a damaged commit it takes the intact
-// parts.
+// appendCommits appends the commits of one write-ahead log to those of the earlier logs. Of a damaged commit it takes
+// the updates whose own checksum is intact.
 func (v *salvager) appendCommits(commits []commit, path string, number uint32) ([]commit, error) {
 	log, err := disk.ReadFile(v.options.FS, path)
 	if err == nil {
@@ -116,12 +116,12 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 
 func byNumber(a, b commit) int { return cmp.Compare(a.number, b.number) }
 
-// wholeCommits returns the intact commits of the log with the given number, even those after damage, and how far the
-// log is known to have been written.
+// wholeCommits returns the intact commits of the write-ahead log with the given number, even those after damage, and
+// how far the log is known to have been written.
 //
 // After damage it must search for the next chunk, and an entry's data may hold bytes that look like one. So the records
-// that it finds there count only once an unbroken series of chunks has led from them to a witness, which has the
-// instance's id. Every sync writes a witness.
+// that it finds there count only once an unbroken series of chunks has led from them to a record that has the backend's
+// id. Every sync writes such a record (recover.go).
 func wholeCommits(log []byte, number uint32, instance uint64) (commits []commit, written int) {
 	var record []byte // nil unless its first chunk was read
 	believed, searched, afterCommit := 0, false, false

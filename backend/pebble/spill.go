@@ -19,14 +19,16 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// Pebble writes each byte twice, to its log and in a flush, and under a heavy load the disk is the limit. So the runs
-// of a large batch are written only once, to a spill file, and their keys hold pointers into that file. The file is
-// synced before the commit begins, so no crash can leave a pointer without its run. For a small batch the extra sync
-// would cost more than it saves, so such a batch goes to Pebble whole. spill_sweep.go reclaims the space.
+// Pebble writes each byte twice, to its log and in a flush, and under a heavy load the disk is the limit. So the
+// entries of a large batch are written only once, to a spill file outside Pebble, and their keys hold pointers into
+// that file. The file is synced before the commit begins, so no crash can leave a pointer without its entries. For a
+// small batch the extra sync would cost more than it saves, so such a batch goes to Pebble whole. spill_sweep.go
+// reclaims the space.
 
 const (
 	spillDir, spillSuffix = "spill", ".runs"
-	// spilledRunBytes bounds a spilled run of several entries. Each run takes a separate read from the device.
+	// spilledRunBytes bounds the size of several entries that one key points to in a spill file. Each key's entries
+	// take a separate read from the device.
 	spilledRunBytes = 64 << 10
 	// spillWriteBytes is about the most that is written at once.
 	spillWriteBytes = 4 << 20
@@ -35,11 +37,11 @@ const (
 	mostPointerBytes = 32
 )
 
-// pointer says where a spilled run is. Its encoding begins with a 0 byte, which distinguishes it from a run, since no
-// entry has index 0.
+// pointer is stored under a key in place of its entries, and says where those are in a file outside Pebble. Its
+// encoding begins with a 0 byte, which distinguishes it from encoded entries, since no entry has index 0.
 type pointer struct {
 	file, offset, bytes, entries uint64
-	// sum is the CRC-32C of the run's key, and then its bytes.
+	// sum is the CRC-32C of the entries' key, and then their bytes.
 	sum uint32
 }
 
@@ -51,7 +53,8 @@ func (p pointer) append(b []byte) []byte {
 	return b
 }
 
-// decodePointer reports false for any other value, which is then read as a run.
+// decodePointer decodes a value that points into a spill file. It reports false for any other value, which holds the
+// entries themselves.
 func decodePointer(value []byte) (p pointer, ok bool) {
 	if len(value) == 0 || value[0] != 0 {
 		return p, false
@@ -65,10 +68,11 @@ func runSum(key, run []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, run)
 }
 
-// spills are a backend instance's spill files.
+// spills manages the files outside Pebble (spill files) to which the entries of large batches are written.
 type spills struct {
 	dir string
-	// leastBytes is the size from which a batch spills. A file takes batches until it has fileBytes.
+	// leastBytes is the size from which a batch's entries go to a spill file. A file takes batches until it has
+	// fileBytes.
 	leastBytes int
 	fileBytes  int64
 	// removals is incremented just before spill files are removed, so that a read which then fails knows to retry.
@@ -148,7 +152,8 @@ func (s *spills) create(fsys disk.FS, number uint64) (*spillFile, error) {
 	return &spillFile{File: f, number: number}, nil
 }
 
-// add appends a run. It is durable once sync has returned nil.
+// add appends consecutive entries that are to be stored under key, and returns where they are. They are durable once
+// sync has returned nil.
 func (f *spillFile) add(key []byte, run []backend.Entry) pointer {
 	if f.memory == nil {
 		f.memory = spillBuffers.Get().(*[]byte) //nolint:forcetypeassert // the pool has nothing else
@@ -185,7 +190,7 @@ func (f *spillFile) sync() error {
 	return f.Sync()
 }
 
-// spilledRun is a run that is durable in a spill file, and ends with the entry last.
+// spilledRun points to consecutive entries that are durable in a spill file, and end with the index last.
 type spilledRun struct {
 	last uint64
 	pointer
@@ -232,7 +237,8 @@ func (b *instance) spill(updates []backend.Update) (spilled map[backend.GroupID]
 	return spilled, s.open.sync()
 }
 
-// spillReader reads runs, and keeps the last spill file open for the next.
+// spillReader reads the entries stored under a key, also where those are in a file outside Pebble. It keeps the last
+// such file open for the next read.
 type spillReader struct {
 	fs     disk.FS
 	spills *spills
@@ -251,7 +257,7 @@ func (r *spillReader) close() {
 	}
 }
 
-// appendRun appends a copy of the run that the value of an entry's key holds, or points to.
+// appendRun appends copies of the entries that a key's value holds, or points to.
 func (r *spillReader) appendRun(entries []backend.Entry, key, value []byte, group backend.GroupID) (_ []backend.Entry, err error) {
 	if p, ok := decodePointer(value); !ok {
 		value = slices.Clone(value)

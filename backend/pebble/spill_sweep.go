@@ -15,11 +15,13 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Spill files have no reference counts. A sweep (sweep.go) reads all keys anyway, so it reads the pointers too. It
-// removes each finished file that no pointer refers to. If groups that compact slowly keep mostly dead files alive, it
-// moves their runs to a new file.
+// The entries of large batches are in spill files outside Pebble, and their keys hold pointers into those (spill.go).
+// The files have no reference counts. The backend's periodic full compaction (sweep.go) reads all keys anyway, so it
+// reads the pointers too. It removes each finished file that no pointer refers to. If groups that compact slowly keep
+// mostly dead files alive, it moves their entries to a new file.
 
-// mostMovedRuns is how many pointers one commit replaces. Apply waits meanwhile.
+// mostMovedRuns is how many pointers into spill files one commit replaces, after their entries were moved. Apply waits
+// meanwhile.
 const mostMovedRuns = 1024
 
 // sweepSpills reclaims the space of spill files. A failure to read, copy or remove them does not stop the backend
@@ -117,7 +119,7 @@ func (b *instance) removeDeadSpills(sizes map[uint64]int64) (map[uint64]int64, e
 	return live, nil
 }
 
-// movedRun is a spilled run on its way to another file.
+// movedRun is one key's entries, on their way from one spill file to another.
 type movedRun struct {
 	key []byte
 	pointer
@@ -127,7 +129,7 @@ func (m *movedRun) group() backend.GroupID {
 	return backend.GroupID(binary.BigEndian.Uint64(m.key[1:]))
 }
 
-// moveRuns copies the live runs of some files to new ones.
+// moveRuns copies the live entries of some spill files to new ones.
 func (b *instance) moveRuns(from map[uint64]int64) error {
 	for cursor := key(entryPrefix); ; {
 		var runs []movedRun
@@ -153,8 +155,8 @@ func (b *instance) moveRuns(from map[uint64]int64) error {
 	}
 }
 
-// copyRuns writes runs to a new file, reads them back from the device, and returns them with their new pointers. It
-// leaves out the runs that it cannot read, and has Reclaim report one of those.
+// copyRuns writes the entries of some keys to a new spill file, reads them back from the device, and returns the keys
+// with their new pointers. It leaves out the entries that it cannot read, and has Reclaim report one of those.
 func (b *instance) copyRuns(runs []movedRun) (copies []movedRun, _ error) {
 	s, reader := &b.spills, b.newSpillReader()
 	defer reader.close()
@@ -186,9 +188,12 @@ func (b *instance) copyRuns(runs []movedRun) (copies []movedRun, _ error) {
 	return copies, err
 }
 
-// repoint gives moved runs their new pointers. Only a new base, a cut or an erasure can have changed a key since it was
-// read, so repoint skips keys that a base has dropped, and does nothing after any cut or erasure. Its batch changes no
-// entry, so it is not counted as a commit. If a crash loses the batch, the old files are still there.
+// repoint stores the new pointers of entries that were moved to another spill file. Only a log compaction, a truncation
+// or an erasure can have changed a key since it was read. So repoint skips keys that were compacted, and does nothing
+// after any truncation or erasure.
+//
+// Its batch changes no entry, so it is not counted as a commit. If a crash loses the batch, the old files are still
+// there.
 func (b *instance) repoint(runs []movedRun, rewinds uint64) error {
 	return b.write(func() error {
 		b.mu.Lock()

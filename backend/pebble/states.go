@@ -54,9 +54,9 @@ func (b *instance) checkTables() error {
 	return err
 }
 
-// forgetCompacted removes the duplicates of checked tables that a compaction has replaced meanwhile, since the check
-// may have written those duplicates again. The duplicate of a table that is still in use will be removed with its
-// table.
+// forgetCompacted removes the spare copies of checked sstables that a compaction has replaced meanwhile, since the
+// check may have written those copies again. The copy of an sstable that is still in use will be removed together with
+// it.
 func (b *instance) forgetCompacted(checked []string) {
 	live, err := b.tables()
 	slices.Sort(live)

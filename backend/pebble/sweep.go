@@ -25,21 +25,23 @@ const (
 	sweepTables = 8
 	bottomLevel = 6
 
-	// A sweep writes about 16 bytes for each live entry. To keep that cost in proportion, a sweep waits until eight
-	// times as much credit has built up. Credit comes from appended bytes, from dropped entries, and from time, so that
-	// an idle instance is swept too. On a nearly full disk a sweep needs no credit.
+	// A sweep, which compacts the whole tree, writes about 16 bytes for each live entry. To keep that cost in
+	// proportion, it waits until eight times as much credit has built up. Credit comes from appended bytes, from
+	// dropped entries, and from time, so that an idle backend is swept too. On a nearly full disk a sweep needs no
+	// credit.
 	creditPerLiveEntry    = 8 * 16
 	creditPerDroppedEntry = 4 * creditPerLiveEntry
 	creditPerSecond       = 1 << 20
 )
 
 type sweeper struct {
-	// slackBytes is an amount of wasted space that is too small to be worth a sweep.
+	// slackBytes is an amount of wasted space that is too small to be worth compacting the whole tree.
 	slackBytes uint64
-	// stepBytes is how many bytes of keys one step of a sweep compacts.
+	// stepBytes is how many bytes of keys one step of a full compaction covers.
 	stepBytes uint64
 	wanted    chan struct{}
-	// credit has been earned since the last sweep began. dropped says that entries may have been dropped since.
+	// credit counts the appended bytes, dropped entries and time since the last full compaction began, and decides when
+	// the next is due. dropped says that entries may have been dropped since then.
 	credit  atomic.Uint64
 	dropped atomic.Bool
 	// copying makes compactions copy values instead of pointing at them. toBottom
@@ -56,8 +58,8 @@ type sweeper struct {
 	culprit atomic.Pointer[backend.EntryError]
 }
 
-// Reclaim only wakes the sweeper. A sweep may have to wait for room, which the
-// caller may be about to make by deleting snapshots.
+// Reclaim only wakes the goroutine that compacts the tree. A compaction may have to wait for room, which the caller may
+// be about to make by deleting snapshots.
 func (b *instance) Reclaim() (more bool, err error) {
 	if b.options.ReadOnly {
 		return false, nil
@@ -74,7 +76,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 	return false, b.fuse.Cause()
 }
 
-// runSweeps sweeps whenever it is woken and a sweep is due, until ctx ends.
+// runSweeps compacts the whole tree whenever it is woken and that is due, until ctx ends.
 func (b *instance) runSweeps(ctx context.Context) {
 	s := &b.sweeper
 	s.dropped.Store(true) // an earlier process may have dropped entries

@@ -39,10 +39,11 @@ const (
 	lostValueFile = "unknown metadata type: <nil>"
 )
 
-// valuePolicy tells each compaction, as it begins, whether to copy values. A sweep copies them only into the bottom
-// level, since values higher up are young and writes wait for those compactions. If a compaction gets the answer that
-// was meant for another, only time is lost. An ordinary compaction copies too once there are thousands of value files,
-// unless a copy has failed since the last sweep.
+// valuePolicy tells each compaction, as it begins, whether to copy values to new blob files. The backend's own full
+// compaction (sweep.go) copies them only into the bottom level, since values higher up are young and writes wait for
+// those compactions. If a compaction gets the answer that was meant for another, only time is lost. An ordinary
+// compaction copies too once there are thousands of blob files, unless a copy has failed since the last full
+// compaction.
 func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 	s, depth := &b.sweeper, math.MaxInt32
 	if s.copying.Load() && s.toBottom.Load() {

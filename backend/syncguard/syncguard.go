@@ -29,9 +29,9 @@ import (
 )
 
 const (
-	// StampMagic begins every stamp.
+	// StampMagic begins every record that [AppendStamp] writes.
 	StampMagic = "AFLSTMP1"
-	// StampBytes is the size of a stamp.
+	// StampBytes is the size of a record that [AppendStamp] writes.
 	StampBytes = len(StampMagic) + 8 + 8 + crc32.Size
 
 	instanceName = "INSTANCE"
@@ -48,7 +48,7 @@ func AppendStamp(b []byte, instance, commits uint64) []byte {
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
 }
 
-// DecodeStamp reads the stamp at the front of b.
+// DecodeStamp reads, from the front of b, the record of a backend's id and synced commits that [AppendStamp] wrote.
 func DecodeStamp(b []byte) (instance, commits uint64, ok bool) {
 	const sumAt = StampBytes - crc32.Size
 	if len(b) < StampBytes || string(b[:len(StampMagic)]) != StampMagic ||

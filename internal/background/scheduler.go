@@ -26,13 +26,13 @@ const (
 	kinds
 )
 
-// Priority says whether requests wait for a piece of work. Each priority has its own places, so urgent work never
-// queues behind normal work.
+// Priority says whether requests wait for a piece of work. Each priority has its own limit on concurrent work, so
+// urgent work never queues behind normal work.
 type Priority uint8
 
 // The priorities.
 const (
-	// Normal work is waited for by nobody. It is paced.
+	// Normal work holds up no request. It is rate-limited.
 	Normal Priority = iota
 	// Urgent work holds up requests. It runs at full speed.
 	Urgent
@@ -47,9 +47,10 @@ func UrgentIf(condition bool) Priority {
 	return Normal
 }
 
-// Client is one replica that asks the scheduler for places. Only Wake needs to be set.
+// Client is one replica that asks the scheduler for permits to run background work. Only Wake needs to be set.
 type Client struct {
-	// Wake is called when it is the client's turn. The client must then ask again, before EndTurn.
+	// Wake is called when it is the client's turn for a permit. The client must then call [Scheduler.Enter] again,
+	// before EndTurn.
 	Wake           func()
 	queued, called [kinds][priorities]bool
 }
@@ -67,7 +68,7 @@ type Place struct {
 // Stir records that the work is making progress. It may be called from any goroutine.
 func (p *Place) Stir() { p.stirred.Store(true) }
 
-// Leave frees the place when the work has ended.
+// Leave returns the permit when the work has ended.
 func (p *Place) Leave() {
 	p.queue.inside = slices.DeleteFunc(p.queue.inside, func(other *Place) bool { return other == p })
 }
@@ -80,22 +81,24 @@ type queue struct {
 
 func (q *queue) open() bool { return len(q.inside) < q.places }
 
-// Scheduler hands out places. It must be used by one goroutine, and Resize must be called before its first use.
+// Scheduler hands out permits (Place) to run background work. It must be used by one goroutine, and Resize must be
+// called before its first use.
 type Scheduler struct{ queues [kinds][priorities]queue }
 
-// Resize sets the number of places for each kind of work, from the numbers of replicas and cores.
+// Resize sets how many pieces of each kind of work may run at once, from the numbers of replicas and cores.
 func (s *Scheduler) Resize(replicas, cores int) {
 	normal := [kinds]int{
 		Restore: min(4, 2*cores), Load: 2, Refill: 2, Pull: 2,
-		// Replays are not paced. A few long logs are therefore read one at a time for each core, or their reads would
-		// queue ahead of every sync. Many short logs are scattered over the disk, and are faster to read concurrently.
+		// Replays of the log are not rate-limited. A few long logs are therefore read one at a time for each core, or
+		// their reads would queue ahead of every sync. Many short logs are scattered over the disk, and are faster to
+		// read concurrently.
 		Replay: min(max(cores, 1+replicas/64), 4*cores),
 		// With many replicas, snapshots are small and frequent, and spend their time waiting for syncs.
 		Snapshot: 2 + replicas/128,
 	}
-	// A place changes hands at most once in each round of the shard's loop. With few places, tens of thousands of small
+	// A permit changes hands at most once in each round of the event loop. With few permits, tens of thousands of small
 	// replicas would be limited by the rate of rounds and not by the disk. Each waiting replica also keeps its group
-	// awake, whose heartbeats make the rounds longer still. See journal/design/dense-restarts.md.
+	// sending heartbeats, which make the rounds longer still. See journal/design/dense-restarts.md.
 	many := min(max(0, replicas-4096), 1<<16)
 	least := [kinds]int{
 		Hash: min(replicas/16, 512), Restore: replicas/2048 + many/256, Pull: replicas / 2048, Replay: replicas/512 + many/64, Load: replicas/1024 + many/256,
@@ -106,8 +109,8 @@ func (s *Scheduler) Resize(replicas, cores int) {
 	}
 }
 
-// Enter returns a place for the client. If none is free, it queues the client and returns nil, and Wake is called when
-// the client's turn comes.
+// Enter returns a permit for the client to run one piece of work. If none is free, it queues the client and returns
+// nil, and Wake is called when the client's turn comes.
 func (s *Scheduler) Enter(c *Client, kind Kind, priority Priority) *Place {
 	q := &s.queues[kind][priority]
 	if q.open() && (len(q.waiting) == 0 || c.called[kind][priority]) {
@@ -138,8 +141,8 @@ func (s *Scheduler) CallNext() {
 	}
 }
 
-// Sweep frees the places of state machine work that has not called Stir since the last Sweep, so that a stuck state
-// machine holds up no other. That work goes on without a place.
+// Sweep takes back the permits of state machine work that has reported no progress (Stir) since the last Sweep, so that
+// a stuck state machine holds up no other. That work goes on without a permit.
 func (s *Scheduler) Sweep() {
 	for _, kind := range [...]Kind{Restore, Snapshot, Hash} {
 		for priority := range priorities {

@@ -23,7 +23,8 @@ import (
 // Index collects the readable changes. A Place is whatever the backend needs to read one entry. The zero Index is empty.
 type Index[Place any] struct {
 	groups map[backend.GroupID]*group[Place]
-	// gaps counts the gaps so far. If two changes were added at the same count, nothing was lost between them.
+	// gaps counts the places so far at which changes may be missing. If two changes were added at the same count,
+	// nothing was lost between them.
 	gaps int
 }
 
@@ -31,8 +32,8 @@ type group[Place any] struct {
 	state     *backend.State // nil until one is read
 	stateGaps int
 	runs      []run[Place] // by index, and they do not overlap
-	// foundUpTo is the index of the last entry that was dropped because it may belong to another incarnation. It is
-	// kept so that the loss can be reported.
+	// foundUpTo is the index of the last entry that was dropped because it may be from the other side of a forced
+	// recovery of the group. It is kept so that the loss can be reported.
 	foundUpTo uint64
 }
 
@@ -80,8 +81,8 @@ func (x *Index[Place]) Cut(id backend.GroupID, index uint64) {
 	}
 }
 
-// Add records an entry, and drops any recorded entries from its index on. The replica must have cut those, perhaps in a
-// change that was lost.
+// Add records an entry, and drops any recorded entries from its index on. The replica must have truncated those,
+// perhaps in a change that was lost.
 func (x *Index[Place]) Add(id backend.GroupID, index uint64, at Place) {
 	x.Cut(id, index)
 	g := x.group(id)
@@ -103,8 +104,8 @@ func (x *Index[Place]) SetState(state *backend.State) {
 	g.state, g.stateGaps = state, x.gaps
 }
 
-// IsRecovered reports whether a forced recovery began the state's incarnation, in which case the store may once have
-// held entries of another incarnation.
+// IsRecovered reports whether the group's present history began with a forced recovery, in which case the store may
+// once have held entries of another history.
 func IsRecovered(state *backend.State) bool { return state.Incarnation>>32 != 0 }
 
 // Reader reads a group's consecutive entries from their places. It returns at least the first or else an error, and stops once it has about maxBytes.
@@ -117,9 +118,9 @@ func (x *Index[Place]) Remains(o backend.Options, blobs *blobdir.Dir, read Reade
 		return nil, err
 	}
 	for _, blob := range stored {
-		// A history from a forced recovery arrives as a snapshot. So a finished blob that is newer than the group's
-		// state may mean that the state of a new incarnation was lost in a gap. The entries after the gap may then not
-		// belong to the state that was found, and are dropped.
+		// After a forced recovery, the group's new history arrives as a snapshot. So a finished snapshot that is newer
+		// than the group's state may mean that the state of a new history was among the unreadable changes. The entries
+		// after those may then not belong to the state that was found, and are dropped.
 		g := x.group(blob.Group)
 		if g.state == nil || o.IsLastHistory != nil && o.IsLastHistory(blob.Group, g.state.Incarnation) {
 			continue
@@ -192,7 +193,8 @@ func (r *remains[Place]) Entries(id backend.GroupID, first, last uint64, maxByte
 }
 
 // describes reports whether an entry belongs to a state's log. The state must have the entry's term for that index. If
-// the entry changes members, seats or levels, it must also be in state.Changes or be covered by the snapshot.
+// the entry changes the membership, a member's store or the feature level, it must also be in state.Changes or be
+// covered by the snapshot.
 func describes(state *backend.State, e *backend.Entry) bool {
 	term := state.Base.Term
 	for _, p := range state.Terms {
