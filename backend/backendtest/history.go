@@ -39,7 +39,8 @@ func newHistory(seed uint64) *history {
 	}}
 }
 
-// fork runs f while the promises cannot change, and returns an independent copy of the history as of that moment.
+// fork runs f while the record of what must survive a crash cannot change, and returns an independent copy of the
+// history as of that moment.
 func (h *history) fork(seed uint64, f func()) *history {
 	h.mu.Lock()
 	defer h.mu.Unlock()

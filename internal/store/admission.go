@@ -6,7 +6,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// reserveBytes is the free space that a mirror backend must leave, so that the authoritative backend can go on taking
+// reserveBytes is the free space that a second backend must leave, so that the primary backend can go on taking
 // snapshots and starting files.
 func reserveBytes(authorityBytes int64) int64 { return max(128<<20, authorityBytes/10) }
 
@@ -18,7 +18,7 @@ func (s *Store) expectsToShare(a, b record.Place) bool {
 	return first.SharesBlobs && second.SharesBlobs && a.Parent == b.Parent
 }
 
-// mirrorBytes estimates the free space that a new mirror backend needs: its size by the time of the switch, plus the
+// mirrorBytes estimates the free space that a new second backend needs: its size by the time of the switch, plus the
 // space that it must leave free.
 func (s *Store) mirrorBytes(p record.Place) int64 {
 	shares := s.expectsToShare(s.current().Authority, p)
@@ -43,7 +43,7 @@ func (s *Store) mirrorBytes(p record.Place) int64 {
 	return log + reserveBytes(s.space.usedBytes)
 }
 
-// checkSpace refuses to create a mirror backend that would leave its disk too full. freedBytes is space that is about
+// checkSpace refuses to create a second backend that would leave its disk too full. freedBytes is space that is about
 // to be freed, and counts as free.
 func (s *Store) checkSpace(p record.Place, freedBytes int64) error {
 	if p.Created {
@@ -65,7 +65,7 @@ func (s *Store) checkSpace(p record.Place, freedBytes int64) error {
 	return nil
 }
 
-// admitMirror refuses a new mirror backend that would not fit, counting the one that it replaces as free.
+// admitMirror refuses a new second backend that would not fit, counting the one that it replaces as free.
 func (s *Store) admitMirror(r *record.Record, p record.Place) error {
 	if p.Parent != "" {
 		for _, other := range r.Places() {

@@ -73,8 +73,9 @@ func (s *Store) stage(change func(*record.Record) error) (*record.Record, error)
 	return next, nil
 }
 
-// install durably renames the staged record to STORE, and advances the sync watermark. After a failure nobody knows
-// which of the two records a restart will find, so the store stops. It needs recordMu.
+// install durably renames the staged record to STORE, and advances the watermark, which records how far the disk is
+// synced. After a failure nobody knows which of the two records a restart will find, so the store stops. It needs
+// recordMu.
 func (s *Store) install(next *record.Record) error {
 	s.carryUnseen(next)
 	s.mu.Lock()

@@ -15,8 +15,8 @@ import (
 // Verification is documented in package status.
 type Verification = status.StoreVerification
 
-// VerifyOffline reads all of a stopped store's authority, and checks every checksum. It also compares the mirror
-// backend with the authoritative backend, in all that the two should have in common.
+// VerifyOffline reads all of a stopped store's primary backend, and checks every checksum. It also compares the second
+// backend with the primary backend, in all that the two should have in common.
 func VerifyOffline(o Options) (v Verification, err error) {
 	err = view(o, func(s *Store) error {
 		if err := s.checkLogEnd(s.authority.Sequence()); err != nil {
@@ -67,7 +67,7 @@ func (s *Store) checkLaggingMirror() error {
 	return nil
 }
 
-// audit reads all of the authoritative backend from the device, and compares it with a.mirror if that is set.
+// audit reads all of the primary backend from the device, and compares it with a.mirror if that is set.
 func (s *Store) audit(a audit) (Verification, error) {
 	r := s.current()
 	v, places := Verification{Authority: r.Authority.Backend, Groups: len(s.opened)}, []record.Place{r.Authority}
@@ -157,7 +157,7 @@ func (a *audit) group(ours *backend.Replica) error {
 	return nil
 }
 
-// overlap returns up to which index, and for how many chunks, the mirror backend must equal the authoritative backend.
+// overlap returns up to which index, and for how many chunks, the second backend must equal the primary backend.
 func (a *audit) overlap(ours *backend.Replica) (agreed uint64, chunks int, err error) {
 	if a.inStep {
 		return ours.Last, ours.Snapshot.Chunks(), nil

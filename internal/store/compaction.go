@@ -36,7 +36,7 @@ type compaction struct {
 	latest time.Duration
 }
 
-// askForCompaction asks the groups to compact whose logs the mirror backend would have to copy from the beginning.
+// askForCompaction asks the groups to compact whose logs the second backend would have to copy from the beginning.
 func (m *mirror) askForCompaction() {
 	s := m.s
 	if !s.options.Compacts {
@@ -75,7 +75,7 @@ func (m *mirror) considerShortcut(now time.Duration, left backlog) {
 	}
 }
 
-// WantsCompacted returns the groups that should compact their logs because those are about to be copied to a mirror
+// WantsCompacted returns the groups that should compact their logs because those are about to be copied to a second
 // backend, in order. Each is copied once [Store.Compacted] has been called for it.
 func (s *Store) WantsCompacted() []backend.GroupID {
 	s.mu.Lock()

@@ -12,16 +12,16 @@ import (
 )
 
 // A backend is a complete copy if a fresh start from its files, found by name and read from the device, would give the
-// canonical form that it has now. That takes three things: the files still have their names (names.go), the files that
-// only a start reads are as they were written ([instance.rereadSome]), and every entry and snapshot can be read. The
-// mirror's own passes check those for the mirror (verify.go). This file checks the authority: for the scrub, for
-// `storage verify`, and before any other copy is deleted.
+// content that it has now. That takes three things: the files still have their names (names.go), the files that only a
+// start reads are as they were written ([instance.rereadSome]), and every entry and snapshot can be read. verify.go
+// checks those for the second backend. This file checks the primary: in the background scan for damage, for `storage
+// verify`, and before any other copy is deleted.
 
 // verdictTime is how long a check of the primary backend stays valid as the precondition for deleting another copy of
 // the data.
 const verdictTime = 30 * time.Second
 
-// scope says how much of the authoritative backend a check reads.
+// scope says how much of the primary backend a check reads.
 type scope int
 
 const (
@@ -31,11 +31,10 @@ const (
 
 var errChecking = errors.New("the authority is being checked")
 
-// check is one check of the authoritative backend. It is under Store.mu, and its fields never change once done is
-// closed.
+// check is one check of the primary backend. It is under Store.mu, and its fields never change once done is closed.
 type check struct {
 	scope scope
-	// urgent means that the check is not paced, since a full disk is waiting for the mirror backend to be deleted.
+	// urgent means that the check is not paced, since a full disk is waiting for the second backend to be deleted.
 	urgent bool
 	done   chan struct{}
 
@@ -165,8 +164,8 @@ func (s *Store) prepareDeletion() *check {
 	return s.checks.clearing
 }
 
-// clearDeletion returns nil once the authoritative backend has been found complete, so that the store may delete
-// another copy by itself. It returns errChecking while that check runs.
+// clearDeletion returns nil once the primary backend has been found complete, so that the store may delete another copy
+// by itself. It returns errChecking while that check runs.
 func (s *Store) clearDeletion() error {
 	s.mu.Lock()
 	if known := s.knownFault(); known != nil {
@@ -187,8 +186,8 @@ func (s *Store) clearDeletion() error {
 	return err
 }
 
-// evictionAwaitsCheck reports whether the mirror backend is to be deleted because the disk is full, and only a check of
-// the authoritative backend is still awaited.
+// evictionAwaitsCheck reports whether the second backend is to be deleted because the disk is full, and only a check of
+// the primary backend is still awaited.
 func (s *Store) evictionAwaitsCheck() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -196,7 +195,7 @@ func (s *Store) evictionAwaitsCheck() bool {
 	return c != nil && c.urgent && !c.ended()
 }
 
-// knownFault returns damage that the authoritative backend is known to have, or nil. It needs mu.
+// knownFault returns damage that the primary backend is known to have, or nil. It needs mu.
 func (s *Store) knownFault() error {
 	if damage := s.knownDamage(); len(damage) > 0 {
 		return damage[0].Err
@@ -204,7 +203,7 @@ func (s *Store) knownFault() error {
 	return s.startFault()
 }
 
-// startFault returns the known reason why a restart could not open the authoritative backend, or nil. It needs mu.
+// startFault returns the known reason why a restart could not open the primary backend, or nil. It needs mu.
 func (s *Store) startFault() error {
 	if s.authority == nil || s.authority.id != s.checks.faulty {
 		return nil
@@ -272,7 +271,7 @@ func (s *Store) checkSome(c *checking, stride int) (bytes int, done bool, err er
 	return s.checkPiece(c)
 }
 
-// leaveMemory checks STORE, and evicts the authoritative backend from the page cache, so that the check reads from the
+// leaveMemory checks STORE, and evicts the primary backend from the page cache, so that the check reads from the
 // device. It does not flush the backend, since a flush may wait for the space of a mirror whose deletion waits for this
 // check.
 func (s *Store) leaveMemory(c *checking) error {

@@ -26,7 +26,7 @@ import (
 // So the writer syncs a copy concurrently with the log, and a write waits for one sync. For a large batch a stamp is
 // cheaper, and goes into the same file. Two files are used in turn, so that a torn copy leaves the previous one intact.
 // Each copy also shows that all earlier batches were synced, which is how wider damage is noticed. The copies serve the
-// rollback mirror too, and lie outside the authority's folder so that they survive its loss. test/spec/switch.pml is a
+// rollback mirror too, and lie outside the primary's folder so that they survive its loss. test/spec/switch.pml is a
 // model, and docs/internals/formats/store.md has the bytes.
 
 const (
@@ -232,8 +232,8 @@ func (c *copier) stamp(sequence, wayBack uint64) error {
 	return c.save(batchCopy{Batch: backend.Batch{Sequence: sequence}, wayBack: wayBack, stamp: true})
 }
 
-// saveBeside saves a copy while it calls log, and fails if either does. Without overlap the two run one after the
-// other, in alternating order, so that a crash can leave either ahead.
+// saveBeside saves a batch's backup copy while it calls log, and fails if either does. Without overlap the two run one
+// after the other, in alternating order, so that a crash can leave either ahead.
 func (c *copier) saveBeside(content batchCopy, overlap bool, log func() error) error {
 	if !overlap {
 		if content.Sequence/2%2 == 0 { // the order of the two backends alternates by the lowest bit, so this uses the next

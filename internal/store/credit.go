@@ -47,7 +47,7 @@ func (m *mirror) considerSprint(now time.Duration, left, done int64) {
 	if s.steppedAt = now; judging && now < s.judgedAt+strainInterval {
 		return
 	}
-	// The mirror backend counts as gaining if its backlog has shrunk by a quarter of the work that it has done. Any
+	// The second backend counts as gaining if its backlog has shrunk by a quarter of the work that it has done. Any
 	// less could take forever. The rereading of the files that only a start reads is not in left. It counts as a gain,
 	// except for the part that the new writes have caused.
 	reread := m.approach.rereadBytes

@@ -61,9 +61,9 @@ func (s *Store) writeCuts(w io.Writer, cuts []cut) error {
 	return out.Flush()
 }
 
-// authorityHolds reads the authoritative backend from the device. It returns nil if the authority is not an old copy,
-// and all that it has of the groups in cuts is intact. The mirror backend then has no acknowledged write that the
-// authority lacks.
+// authorityHolds reads the primary backend from the device. It returns nil if the primary is not an old copy, and all
+// that it has of the groups in cuts is intact. The second backend then has no acknowledged write that the primary
+// lacks.
 func (s *Store) authorityHolds(cuts []cut) error {
 	p := s.current().Authority
 	if err := disk.EvictAll(s.fs, p.Dir(s.options.Dir)); err != nil {

@@ -12,11 +12,11 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
-// All damage in the authority takes one path. Whoever was reading (a replica, a migration, a backup, the scrub, or the
-// backend while it reclaims space), a failed read marks the requested data as a suspect. The store reads that data
-// again, narrows the failure down to one entry or one snapshot, and lists it in [Store.Damage] until it is readable
-// again or is no longer stored. The replica that owns the data replaces it: see internal/replica/repair.go. The store
-// itself deletes nothing.
+// All damage in the primary backend is handled in one way. Whoever was reading (a replica, a migration, a backup, the
+// background scan, or the backend while it reclaims space), a failed read marks the requested data as a suspect. The
+// store reads that data again, narrows the failure down to one entry or one snapshot, and lists it in [Store.Damage]
+// until it is readable again or is no longer stored. The replica that owns the data replaces it: see
+// internal/replica/repair.go. The store itself deletes nothing.
 
 const (
 	// lastingTime is how long after an EIO the read is tried again. If it fails then too, it is damage.
@@ -27,7 +27,7 @@ const (
 	repairPatience = time.Minute
 )
 
-// Damage is a snapshot or an entry that the authoritative backend should have, and cannot read.
+// Damage is a snapshot or an entry that the primary backend should have, and cannot read.
 type Damage struct {
 	Group backend.GroupID
 	// Index is that of the entry, or of the snapshot.
@@ -120,8 +120,8 @@ func (i *instance) Reclaim() (more bool, err error) {
 	return more, err
 }
 
-// suspect queues a piece to be read again, and reports whether i is the authoritative backend. A failed read of the
-// mirror backend is left to the mirror's verification.
+// suspect queues data whose read has failed to be read again, and reports whether i is the primary backend. A failed
+// read of the second backend is left to that backend's verification.
 func (s *Store) suspect(i *instance, p piece, cause error) bool {
 	checkAt := s.options.Now()
 	if errors.Is(cause, syscall.EIO) {
@@ -177,7 +177,7 @@ func (s *Store) liveSuspects() []*suspect {
 	return s.damage.suspects
 }
 
-// Damage returns all that the authoritative backend is known to be unable to read. It never waits for I/O.
+// Damage returns all that the primary backend is known to be unable to read. It never waits for I/O.
 func (s *Store) Damage() []Damage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -202,8 +202,8 @@ type suspected struct {
 
 func (e suspected) Unwrap() error { return e.error }
 
-// awaitsRepair reports whether err is from a read of the authoritative backend that is worth repeating shortly, because
-// the damage may be repaired. An offline tool has no replica to repair anything, so it waits only to learn whether the
+// awaitsRepair reports whether err is from a read of the primary backend that is worth repeating shortly, because the
+// damage may be repaired. An offline tool has no replica to repair anything, so it waits only to learn whether the
 // failure lasts.
 func (s *Store) awaitsRepair(err error) bool {
 	e, ok := errors.AsType[suspected](err)

@@ -212,7 +212,7 @@ func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
 	return s.ledger.attachment == d.to
 }
 
-// syncLazily syncs a mirror backend if it has unsynced writes. The caller holds i.writing.
+// syncLazily syncs a second backend if it has unsynced writes. The caller holds i.writing.
 func (i *instance) syncLazily() error {
 	if i.unsyncedBytes > 0 {
 		if err := i.Sync(); err != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// Reasons for refusing to open a store. Each comes wrapped with its remedy, and
-// leaves the folder as it was. A damaged STORE or authority is [backend.ErrDamaged].
+// These are the reasons for refusing to open a store. Each comes wrapped with its remedy, and leaves the folder as it
+// was. A damaged STORE file or primary backend is [backend.ErrDamaged].
 var (
 	ErrNotStore       = errors.New("the folder has no STORE record")
 	ErrWrongStore     = errors.New("the store belongs to another host")
@@ -33,7 +33,7 @@ var (
 	ErrFolderReplaced = disk.ErrReplaced
 )
 
-// mismatch says where the mirror backend differs from the authoritative backend. It is an [ErrMismatch].
+// mismatch says where the second backend differs from the primary backend. It is an [ErrMismatch].
 type mismatch string
 
 func mismatchIn(g backend.GroupID, format string, args ...any) error {

@@ -27,7 +27,7 @@ const (
 	maxTails = 200
 )
 
-// given has the checksums of what a mirror backend should hold. Each is a sum of hashes, modulo 2^64. It is under the
+// given has the checksums of what a second backend should hold. Each is a sum of hashes, modulo 2^64. It is under the
 // backend instance's writing lock. A nil given has no checksums.
 type given struct {
 	records   map[backend.GroupID]givenRecord
@@ -52,7 +52,7 @@ type givenEntry struct{ term, hash uint64 }
 
 func (t *tail) last() uint64 { return t.first + uint64(len(t.entries)) - 1 }
 
-// newGiven returns the checksums of the records that a mirror backend has now, with no entries covered.
+// newGiven returns the checksums of the records that a second backend has now, with no entries covered.
 func newGiven(mirror backend.Backend) (*given, error) {
 	replicas, err := mirror.Replicas()
 	g := &given{records: make(map[backend.GroupID]givenRecord, len(replicas)), tails: map[backend.GroupID]*tail{}}
@@ -126,7 +126,7 @@ func (g *given) extend(group backend.GroupID, entries []backend.Entry) {
 	}
 }
 
-// add updates the checksums with what a batch leaves. The batches by which a mirror backend catches up may be huge, so
+// add updates the checksums with what a batch leaves. The batches by which a second backend catches up may be huge, so
 // their entries are not hashed.
 func (g *given) add(portions []portion, catchingUp bool) {
 	if g == nil {
@@ -172,7 +172,7 @@ func (g *given) firstSummed(group backend.GroupID) uint64 {
 	return g.tails[group].first
 }
 
-// check compares entries that were read from the mirror backend with their hashes, where they have any.
+// check compares entries that were read from the second backend with their hashes, where they have any.
 func (g *given) check(group backend.GroupID, entries []backend.Entry) error {
 	for i := range entries {
 		e := &entries[i]

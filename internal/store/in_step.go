@@ -10,18 +10,18 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// The flag InStep in STORE says that the mirror has synced every acknowledged batch. Every build rolls back to such a
-// mirror without needing a note, and every build clears the flag before it acknowledges a batch that the mirror has not
-// synced.
+// The flag InStep in the STORE file says that the second backend has synced every acknowledged batch. Every build rolls
+// back to such a backend without further evidence, and every build clears the flag before it acknowledges a batch that
+// the backend has not synced. So where it can, a running store uses that flag in place of the file WITNESS and its
+// checksum files (witness.go). All syncs of a batch are then concurrent, whereas a checksum file must be synced before
+// the second backend's write.
 //
-// So where it can, a running store uses that flag as its witness (witness.go). All syncs of a batch are then
-// concurrent, whereas a note must be synced before the mirror's write. The notes have two jobs, and each is done in
-// another way:
+// The checksum files have two jobs, and each is done in another way:
 //
 //   - They reveal a last batch that was stored wrongly. A backend with Driver.Previews writes no batch that has not
 //     been compared.
-//   - They reveal a mirror whose volume alone was restored. The copy of the last batch reveals that too (mend.go), so
-//     only a store that keeps copies uses the flag.
+//   - They reveal a second backend whose volume alone was restored. The backup copy of the last batch reveals that too
+//     (mend.go), so only a store that keeps such copies uses the flag.
 
 // witnessFitsRecord reports whether the flag InStep in the STORE file can serve as the durable proof that r's second
 // backend has every acknowledged write. That backend must be kept for a rollback, be the release's first, and compare
@@ -31,7 +31,7 @@ func (s *Store) witnessFitsRecord(r *record.Record) bool {
 	return r.KeepsCopies() && r.WayBack && r.Mirror.Backend == first.Name && first.Previews && r.Mirror.Parent == "" && r.Authority.Parent == ""
 }
 
-// recordVouchesFor reports whether the flag InStep shows that a mirror backend holds every acknowledged write, and
+// recordVouchesFor reports whether the flag InStep shows that a second backend holds every acknowledged write, and
 // nothing that was not compared.
 func (s *Store) recordVouchesFor(mirror backend.Backend) bool {
 	r := s.current()

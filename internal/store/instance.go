@@ -41,7 +41,7 @@ type instance struct {
 	// undeleted are the dead blobs whose deletion has failed. They are guarded by tidying.
 	undeleted []backend.BlobID
 
-	// writing is held to call a mirror backend's Apply or Sync, and guards what follows.
+	// writing is held to call a second backend's Apply or Sync, and guards what follows.
 	writing       sync.Mutex
 	unsyncedBytes int
 	ours, theirs  []byte // for comparing entries
@@ -188,8 +188,8 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 		}
 	}
 	o.MinSequence = copies.leastSequence()
-	// Only the authoritative backend is repaired as it is opened. A mirror backend's damage must be reported, and the
-	// mirror can be copied afresh.
+	// Only the primary backend is repaired as it is opened. A second (mirror) backend's damage must be reported, and
+	// the mirror can be copied afresh.
 	if i.Backend, err = openReaching(driver, o); errors.Is(err, backend.ErrDamaged) && p.Created && p.Instance == r.Authority.Instance {
 		o.Mend = true
 		s.mended.Store(true)
@@ -231,8 +231,8 @@ func (s *Store) borrowAuthority() (*instance, error) {
 	return s.authority, nil
 }
 
-// borrowForBackground returns the authoritative backend for background work, and keeps it open until giveBack. It
-// returns nil once the store has stopped or begun to close. It needs mu.
+// borrowForBackground returns the primary backend for background work, and keeps it open until giveBack. It returns nil
+// once the store has stopped or begun to close. It needs mu.
 func (s *Store) borrowForBackground() *instance {
 	if s.err != nil || s.closing {
 		return nil

@@ -89,7 +89,7 @@ type ledger struct {
 	watched    bool
 	attachment *attachment
 	changed    []backend.GroupID
-	// retired are blobs that the mirror backend no longer refers to, because of batches that the writer gave it. bytes
+	// retired are blobs that the second backend no longer refers to, because of batches that the writer gave it. bytes
 	// is the size of the entries saved since the last collect.
 	retired []backend.BlobID
 	bytes   int
@@ -139,7 +139,7 @@ func (l *ledger) all() []backend.GroupID {
 	return groups
 }
 
-// enter adds an account for a record that the authoritative backend had when it was opened.
+// enter adds an account for a record that the primary backend had when it was opened.
 func (l *ledger) enter(r backend.Replica) {
 	a := &account{extent: extentOf(r), change: noChange}
 	l.tombstones.Take(r.Group)
@@ -223,7 +223,7 @@ func (l *ledger) collect(visit func(backend.GroupID, *account)) {
 	l.changed, l.retired, l.bytes = l.changed[:0], nil, 0
 }
 
-// watch begins to record changes for a mirror backend.
+// watch begins to record changes for a second backend.
 func (l *ledger) watch() {
 	for t := range l.tombstones.All() {
 		l.groups[t.Group] = l.find(t.Group)

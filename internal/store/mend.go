@@ -29,7 +29,7 @@ func (copies lastCopies) leastSequence() (least uint64) {
 	return least
 }
 
-// after returns the batches that follow a sync number without a gap.
+// after returns the batches that follow a batch number without a gap.
 func (copies lastCopies) after(sequence uint64) (batches []backend.Batch) {
 	for _, c := range copies {
 		if c.Sequence == sequence+1 && !c.stamp {

@@ -7,8 +7,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// watchNames stops the store if a file that the authoritative backend is writing has been deleted or moved, since no
-// start would find it. If any other file of the authority is gone, it requests a check of the authority.
+// watchNames stops the store if a file that the primary backend is writing has been deleted or moved, since no start
+// would find it. If any other file of the primary is gone, it requests a check of the primary.
 func (s *Store) watchNames() {
 	s.mu.Lock()
 	var authority *instance
@@ -36,8 +36,8 @@ func (s *Store) watchNames() {
 	}
 }
 
-// watchNames looks for lost files of the mirror backend. The loss of an open file is a mismatch. After the loss of any
-// other file, the mirror is reopened and verified.
+// watchNames looks for lost files of the second (mirror) backend. The loss of an open file is a mismatch. After the
+// loss of any other file, the mirror is reopened and verified.
 func (m *mirror) watchNames() (found bool, err error) {
 	lost, err := m.names.Look(m.s.options.Now())
 	return m.verifyIfLost(lost) || err != nil, unopenable(err)

@@ -56,7 +56,7 @@ func (s *Store) addBackends(e *freshness.Evidence) error {
 	return err
 }
 
-// lookAt returns the highest sync number that a record's mirror backend may have been given, and changes nothing.
+// lookAt returns the highest batch number that a record's second backend may have been given, and changes nothing.
 func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 	type sight struct {
 		sequence uint64
@@ -112,8 +112,8 @@ func (s *Store) keepNewerMirror(p record.Place, sequence, authority uint64) erro
 	})
 }
 
-// checkNotNewer stops the store if the newly opened mirror is newer than the authoritative backend. If a start could
-// not see the mirror backend, the comparison uses the sync number that the authority had at that start.
+// checkNotNewer stops the store if the newly opened mirror is newer than the primary backend. If a start could not see
+// the second backend, the comparison uses the batch number that the primary had at that start.
 func (m *mirror) checkNotNewer() error {
 	s := m.s
 	s.mu.Lock()

@@ -42,8 +42,8 @@ func (s *Store) admitOffline() error {
 	return fmt.Errorf("%w that is complete: the host has never finished starting", ErrNotStore)
 }
 
-// peekAtMark returns the sync watermark, or nil if the tool cannot see it. That is no error, and only leaves the tool
-// with less evidence.
+// peekAtMark returns the host's record of how far the disk was synced, or nil if the offline tool cannot see it. That
+// is no error, and only leaves the tool with less evidence.
 func (s *Store) peekAtMark() (found *record.Mark) {
 	if s.mark.Folder != nil || s.openRuntime(false) == nil {
 		evidence, _ := s.readMarks()
@@ -54,8 +54,8 @@ func (s *Store) peekAtMark() (found *record.Mark) {
 
 var errLostEnd = errors.New("its log has lost its end, or this is an old copy of the store")
 
-// checkLogEnd fails if the authoritative backend has opened without batches that STORE, or the sync watermark of its
-// last run, shows to have been synced.
+// checkLogEnd fails if the primary backend has opened without batches that are known to have been synced, from the
+// STORE file or from the watermark file that the last process left.
 func (s *Store) checkLogEnd(sequence uint64) error {
 	r := s.current()
 	saved := r.Sequence
@@ -118,7 +118,7 @@ func WriteNote(o Options, name string, data []byte) error {
 	return errors.Join(s.SaveNote(name, data), s.release())
 }
 
-// Export writes a backup of a stopped store's authority. If the authoritative backend is damaged, Export writes all
+// Export writes a backup of a stopped store's primary backend. If the primary backend is damaged, Export writes all
 // that can be read. The stream is then valid, and the error matches [ErrPartialBackup] and [backend.ErrDamaged].
 func Export(o Options, w io.Writer) error {
 	s, err := begin(o, false, (*Store).admitOffline)

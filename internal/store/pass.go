@@ -26,7 +26,7 @@ const (
 	// verifyInterval is how often new data in the second backend is verified while no switch to it is pending. Entries
 	// that are compacted sooner than that never have to be read.
 	verifyInterval = 5 * time.Second
-	// The routine verification of the mirror backend goes in steps that are too small to delay a write, trickleInterval
+	// The routine verification of the second backend goes in steps that are too small to delay a write, trickleInterval
 	// apart. Each step reads trickleBytes, plus trickleFactor times what has been written since the last step.
 	trickleInterval = 10 * time.Millisecond
 	trickleBytes    = 8 << 10
@@ -60,13 +60,13 @@ type session struct {
 	sequence uint64
 	// retired lists the snapshots that the second backend will no longer refer to once its current batch is synced.
 	retired []backend.BlobID
-	// complete means that the mirror backend was known to hold every acknowledged write when it was opened.
+	// complete means that the second backend was known to hold every acknowledged write when it was opened.
 	complete bool
-	// readBack means that everything the mirror backend held when it was opened is known to have been compared as it
+	// readBack means that everything the second backend held when it was opened is known to have been compared as it
 	// was written.
 	readBack bool
 
-	// attachment is set from when the writer begins to write to the mirror backend until the last such write has
+	// attachment is set from when the writer begins to write to the second backend until the last such write has
 	// finished.
 	attachment                                  *attachment
 	attachedAt, attachAt, witnessAt, shortcutAt time.Duration
@@ -88,7 +88,7 @@ type session struct {
 	// goal is what the first group in todo held when its turn began.
 	goal *extent
 	// full is set until a pass has verified everything from scratch. requested says that the operator asked for that
-	// pass, and mustReopen that the mirror backend is to be reopened first.
+	// pass, and mustReopen that the second backend is to be reopened first.
 	full, requested, mustReopen bool
 	// passedOver says that the current full verification has skipped data that is damaged in the primary backend.
 	passedOver bool
@@ -106,13 +106,13 @@ type session struct {
 	// see rereadIfDue.
 	rereadBegun   bool
 	routineReread rereading
-	// diskBytes is the mirror backend's size, which is next measured at measureAt.
+	// diskBytes is the second backend's size, which is next measured at measureAt.
 	diskBytes int64
 	measureAt time.Duration
 }
 
-// errMoved reports that a write changed the authoritative backend while it was being read. The next step sees that
-// write, and reads again.
+// errMoved reports that a write changed the primary backend while it was being read. The next step sees that write, and
+// reads again.
 var errMoved = errors.New("the authority has moved on")
 
 // startOver forgets what was verified, and begins a full pass.
@@ -366,7 +366,7 @@ func (m *mirror) endCopying(pending bool) (bool, error) {
 	return true, m.verifyRecords()
 }
 
-// leaveMemory syncs and flushes the mirror backend and evicts it from the page cache, so that its next reads come from
+// leaveMemory syncs and flushes the second backend and evicts it from the page cache, so that its next reads come from
 // the device.
 func (m *mirror) leaveMemory() error {
 	err := m.sync()
@@ -384,7 +384,7 @@ func (m *mirror) leaveMemory() error {
 // they check that the file is readable.
 func (m *mirror) readsShared() bool { return m.requested || m.approach.pending }
 
-// evict drops the mirror backend's files from the page cache. Shared snapshot files stay, unless they are to be read.
+// evict drops the second backend's files from the page cache. Shared snapshot files stay, unless they are to be read.
 func (m *mirror) evict() error {
 	dir := m.place.Dir(m.s.options.Dir)
 	if m.cached = false; m.readsShared() {
@@ -393,8 +393,8 @@ func (m *mirror) evict() error {
 	return disk.EvictUnshared(m.s.fs, dir)
 }
 
-// reopen closes the mirror backend, drops it from the page cache and opens it again. So verification sees what the
-// mirror's recovery finds on the device, and not what it has in memory.
+// reopen closes the second (mirror) backend, drops it from the page cache and opens it again. So verification sees what
+// the mirror's recovery finds on the device, and not what it has in memory.
 func (m *mirror) reopen() (bool, error) {
 	before := m.instance
 	if err := m.sync(); err != nil || !m.close() {
@@ -467,7 +467,7 @@ func (m *mirror) write(batch backend.Batch) error {
 	return m.syncLazily()
 }
 
-// sync makes the mirror backend durable, and then allows the deletion of the snapshots that it no longer refers to.
+// sync makes the second backend durable, and then allows the deletion of the snapshots that it no longer refers to.
 func (m *mirror) sync() error {
 	if err := m.apply(); err != nil {
 		return err

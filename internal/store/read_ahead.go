@@ -4,10 +4,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
-// beginReadingAhead turns on read-ahead for a verification, after the mirror backend has been evicted from the page
-// cache. It skips the last small passes before a switch, and a routine pass that has fallen behind, which may never use
-// most of what it would fetch. It also skips a mirror that does not preview, since the writer reads that one too, and
-// must not wait for the I/O budget.
+// beginReadingAhead turns on read-ahead for verifying the second backend, after that has been evicted from the page
+// cache. It skips the last small passes before a switch of backends, and a routine pass that has fallen behind, which
+// may never use most of what it would fetch. It also skips a backend without Driver.Previews, since the writer reads
+// each batch back from such a backend, and must not wait for the I/O budget.
 func (m *mirror) beginReadingAhead() {
 	if !m.previews() || m.approach.close {
 		return

@@ -103,7 +103,7 @@ func (p *portion) append(b []byte) []byte {
 	return b
 }
 
-// readPortion reads what a mirror backend has in a span, up to about the given number of bytes.
+// readPortion reads what a second backend has in a span, up to about the given number of bytes.
 func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err error) {
 	if p.group = at.group; at.first != 0 {
 		p.entries, err = readMirror(mirror, at.group, at.first, at.last, bytes)
@@ -115,8 +115,8 @@ func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err err
 	return p, err
 }
 
-// put applies a batch to a mirror backend, and compares what the mirror has stored with the batch. records comes from
-// recordsAfter. The caller holds i.writing.
+// put applies a batch to a second (mirror) backend, and compares what the mirror has stored with the batch. records
+// comes from recordsAfter. The caller holds i.writing.
 func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) error {
 	s := i.store
 	r, witnessed := s.current(), s.witness.syncing.Load() == i

@@ -19,10 +19,10 @@ type shadow struct {
 	// erased the group. Both accumulate (see change) until mend has applied those changes to the second backend.
 	intact uint64
 	erased bool
-	// unrelated is set for a group that the mirror backend had when it was opened, until relate has found how much of
-	// that log matches the authoritative backend's.
+	// unrelated is set for a group that the second backend had when it was opened, until relate has found how much of
+	// that log matches the primary backend's.
 	unrelated bool
-	// inherited is the last index of the entries that the mirror backend had when it was opened, if those are not known
+	// inherited is the last index of the entries that the second backend had when it was opened, if those are not known
 	// to have been compared.
 	inherited uint64
 	// checked is the index up to which entries were read from the device and found equal. checkedTerm is that entry's
@@ -41,8 +41,8 @@ type shadow struct {
 	// askFrom is set after the replica has ignored a request to compact its log. It is not asked again, for the sake of
 	// a backend that is kept for a rollback, until it has a snapshot at that index or later.
 	askFrom uint64
-	// digests has the checksums of the ranges that the copy read from the authoritative backend, so that verification
-	// need not read them again.
+	// digests has the checksums of the ranges that the copy read from the primary backend, so that verification need
+	// not read them again.
 	digests digests
 	blob    shadowBlob
 }
@@ -70,7 +70,7 @@ func (c *shadow) awaitsSnapshot() bool { return c.blob.chunks < c.wantChunks() }
 
 func (c *shadow) dirty() bool { return c.unrelated || c.have != c.want || c.awaitsSnapshot() }
 
-// current reports whether the mirror backend has the authoritative backend's state, and so a prefix of its log.
+// current reports whether the second backend has the primary backend's state, and so a prefix of its log.
 func (c *shadow) current() bool { return c.have.state != nil && c.have.state == c.want.state }
 
 func (c *shadow) unchecked() bool {
@@ -233,7 +233,7 @@ func (m *mirror) noteMended(c *shadow, kept uint64) {
 	c.digests = c.digests.within(c.want.state.Base.Index, everything)
 }
 
-// retire lets the mirror backend delete a blob after its next sync, unless the group still needs it.
+// retire lets the second backend delete a blob after its next sync, unless the group still needs it.
 func (m *mirror) retire(id backend.BlobID) {
 	if c := m.shadows[id.Group]; id.Number != 0 && (c == nil || id != c.have.blob() && id != c.blob.id) {
 		m.retired = append(m.retired, id)
@@ -266,7 +266,7 @@ func (m *mirror) copySome(c *shadow, goal extent) (done bool, err error) {
 	return false, err
 }
 
-// relate compares a group that the mirror backend already had with the authoritative backend's log, and cuts whatever
+// relate compares a group that the second backend already had with the primary backend's log, and cuts whatever
 // differs.
 func (m *mirror) relate(c *shadow) error {
 	if !c.erased && continues(c.have.state, c.want.state) {
@@ -324,8 +324,8 @@ func (m *mirror) copyEntries(c *shadow) error {
 	return nil
 }
 
-// copySnapshot hard-links the snapshot into the mirror backend, or else copies its next chunk. It skips a snapshot that
-// its SnapshotWriter is still sending to the mirror.
+// copySnapshot hard-links the snapshot into the second (mirror) backend, or else copies its next chunk. It skips a
+// snapshot that its SnapshotWriter is still sending to the mirror.
 func (m *mirror) copySnapshot(c *shadow) (done bool, err error) {
 	m.spent += 8 * turnCostBytes
 	if busy, err := m.findSnapshot(c); busy || err != nil || !c.awaitsSnapshot() {
@@ -334,8 +334,8 @@ func (m *mirror) copySnapshot(c *shadow) (done bool, err error) {
 	return false, m.copyChunk(c)
 }
 
-// findSnapshot finds out how much of the wanted snapshot the mirror backend has. If it has nothing, findSnapshot tries
-// to hard-link the authoritative backend's file.
+// findSnapshot finds out how much of the wanted snapshot the second backend has. If it has nothing, findSnapshot tries
+// to hard-link the primary backend's file.
 func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
 	s, b := m.s, &c.blob
 	if b.chunks > 0 || !c.awaitsSnapshot() {

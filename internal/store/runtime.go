@@ -11,8 +11,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// openRuntime opens the runtime folder as s.mark.Folder. If the error matches folder.ErrUnfit, no sync watermark can be
-// kept. Without create, a missing folder is not created, and s.mark.Folder stays nil.
+// openRuntime opens the memory-backed runtime folder as s.mark.Folder. If the error matches folder.ErrUnfit, the store
+// cannot record there how far its disk is synced. Without create, a missing folder is not created, and s.mark.Folder
+// stays nil.
 func (s *Store) openRuntime(create bool) error {
 	o := &s.options
 	switch {
@@ -54,7 +55,8 @@ func (s *Store) recallRuntimeDir() string {
 	return string(dir)
 }
 
-// rememberRuntimeDir writes RUNTIME, after a start has written its sync watermark to a real folder.
+// rememberRuntimeDir writes the path of the runtime folder to the file RUNTIME, for offline tools. It runs after a
+// start has written its watermark file to a real folder.
 func (s *Store) rememberRuntimeDir() {
 	if s.mark.Folder == nil || s.options.RuntimeFS != nil {
 		return

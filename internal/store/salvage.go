@@ -73,9 +73,9 @@ func (s *Store) hasWayBack() bool {
 	return r.WayBack && r.Mirror.Created && r.Mismatch == "" && s.tryOpening(r.Mirror, readOnly) == nil
 }
 
-// staysDamaged opens the authoritative backend once more, and reports whether it is refused for its content or for a
-// read that fails at every try. Otherwise the cause may have been a failed write, a transient read error, or a volume
-// that has since been mounted, none of which has lost anything.
+// staysDamaged opens the primary backend once more, and reports whether it is refused for its content or for a read
+// that fails at every try. Otherwise the cause may have been a failed write, a transient read error, or a volume that
+// has since been mounted, none of which has lost anything.
 func (s *Store) staysDamaged(cause error) bool {
 	how := asAuthority // Some damage shows only in an opening for writing.
 	if errors.Is(cause, syscall.EIO) {

@@ -72,7 +72,7 @@ func (w *SnapshotWriter) share(home *instance) error {
 	return nil
 }
 
-// mirrorKeepsUp reports whether the mirror backend should be given new snapshots as they are finished. If not, it later
+// mirrorKeepsUp reports whether the second backend should be given new snapshots as they are finished. If not, it later
 // copies those that it needs. A mirror that hangs deletes no snapshots, and must not accumulate them. It needs mu.
 func (s *Store) mirrorKeepsUp() bool {
 	m, dead := s.follower, len(s.follower.garbage)
@@ -200,7 +200,7 @@ func linkBlob(blob backend.Blob, from, to *instance) (bool, error) {
 	return err == nil, spoiling(err)
 }
 
-// sharesFile reports whether the mirror backend's file of a snapshot is the authoritative backend's.
+// sharesFile reports whether the second backend's file of a snapshot is the primary backend's.
 func (m *mirror) sharesFile(id backend.BlobID) bool {
 	if m.s.authority.sharer == nil || m.sharer == nil {
 		return false
@@ -220,7 +220,7 @@ func (i *instance) hasLinked(id backend.BlobID) bool {
 	return err == nil && disk.Linked(i.store.fs, file.Path)
 }
 
-// mirrorHasUnsavedSnapshots reports whether the mirror backend has every finished snapshot that a coming write may
+// mirrorHasUnsavedSnapshots reports whether the second backend has every finished snapshot that a coming write may
 // refer to. It needs mu.
 func (s *Store) mirrorHasUnsavedSnapshots() bool {
 	for id, h := range s.blobs.held {

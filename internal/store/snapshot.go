@@ -170,7 +170,7 @@ func (w *SnapshotWriter) storeChunk() {
 	w.chunks++
 }
 
-// Finish makes the bytes durable, in the mirror backend too if it can, and fills in h.Blob, h.Size and h.Sum.
+// Finish makes the bytes durable, in the second backend too if it can, and fills in h.Blob, h.Size and h.Sum.
 func (w *SnapshotWriter) Finish(h *backend.Snapshot) error {
 	if len(w.chunk) > 0 && w.err == nil {
 		w.storeChunk()

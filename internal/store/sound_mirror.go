@@ -38,8 +38,8 @@ func (m *mirror) standsInUpTo(c *shadow, first uint64) uint64 {
 	return max(c.checked, c.onceChecked)
 }
 
-// readStandIn reads entries from the mirror backend in place of the authoritative backend's damaged ones, and checks
-// them against their hashes.
+// readStandIn reads entries from the second backend in place of the primary backend's damaged ones, and checks them
+// against their hashes.
 func (m *mirror) readStandIn(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := readMirror(m, g, first, last, maxBytes)
 	if err == nil {
@@ -73,8 +73,7 @@ func termAt(state *backend.State, index uint64) uint64 {
 	return term
 }
 
-// awaitsCheck reports whether a requested verification is still waiting for the check of the authoritative backend to
-// end.
+// awaitsCheck reports whether a requested verification is still waiting for the check of the primary backend to end.
 func (m *mirror) awaitsCheck() (bool, error) {
 	switch c := m.check; {
 	case !m.requested || c == nil:
@@ -89,7 +88,7 @@ func (m *mirror) awaitsCheck() (bool, error) {
 }
 
 // awaitsMending reports whether a requested verification should wait before it ends. It has skipped damage in the
-// authoritative backend, and waits up to repairPatience so that the operator learns whether the damage was repaired.
+// primary backend, and waits up to repairPatience so that the operator learns whether the damage was repaired.
 func (m *mirror) awaitsMending() bool {
 	if !m.requested || !m.passedOver {
 		return false

@@ -14,8 +14,8 @@ import (
 )
 
 // As its disk fills, a host gives up three things, in this order: the log that it keeps behind its snapshots, the
-// mirror backend, and new writes. This file measures the disk, drops the mirror and makes it again. The replicas give
-// up the other two, as [Store.Space] tells them. docs/internals/damage.md has the thresholds.
+// second (mirror) backend, and new writes. This file measures the disk, drops the mirror and makes it again. The
+// replicas give up the other two, as [Store.Space] tells them. docs/internals/damage.md has the thresholds.
 
 const (
 	// spaceInterval is how often a backend is asked for its size, and failed upkeep tried again.
@@ -31,10 +31,10 @@ const (
 	brakingTime = 2 * time.Second
 )
 
-// Space says how much room the authoritative backend's disk has.
+// Space says how much room the primary backend's disk has.
 type Space struct {
 	// Pressure is the share of their usual log that the replicas should drop to save space. It is 0 while there is
-	// plenty of room, and reaches 1 before the mirror backend is dropped or a write is refused.
+	// plenty of room, and reaches 1 before the second backend is dropped or a write is refused.
 	Pressure float64
 	// Full means that what is left is needed for compaction, so writes that add data should be refused.
 	Full bool
@@ -44,7 +44,7 @@ type Space struct {
 	SnapshotBytes int64
 }
 
-// space is what is known of the authoritative backend's disk. It is under Store.mu.
+// space is what is known of the primary backend's disk. It is under Store.mu.
 type space struct {
 	usedBytes, freeBytes int64
 	measureAt, tidyAt    time.Duration
@@ -58,7 +58,7 @@ type space struct {
 	// after that was deleted. returns counts how often it was made again.
 	lasted, judgedAt time.Duration
 	returns          int
-	// shortBytes counts the bytes written since the disk last had room for the mirror backend.
+	// shortBytes counts the bytes written since the disk last had room for the second backend.
 	shortBytes int64
 	// refusedUntil is shortly after a write to the second backend last found no space. Until then space counts as
 	// short, since nothing else reveals a quota on that backend's disk.
@@ -72,7 +72,7 @@ type space struct {
 	undeletable map[record.Place]time.Duration
 }
 
-// Space returns the latest assessment of the authoritative backend's disk. It never waits.
+// Space returns the latest assessment of the primary backend's disk. It never waits.
 func (s *Store) Space() Space { return *s.verdict.Load() }
 
 // ExpectSnapshot makes the store keep room for a snapshot of the given size, since a replica can drop its log only
@@ -152,7 +152,7 @@ func (s *Store) deadSnapshots() int {
 	return max(len(s.authority.garbage), mirrored)
 }
 
-// measureSpace asks the authoritative backend for its size.
+// measureSpace asks the primary backend for its size.
 func (s *Store) measureSpace(authority *instance) {
 	used := authority.DiskBytes()
 	free, _ := s.fs.Free(authority.dir) // only for the status
@@ -241,7 +241,7 @@ func (s *Store) refill(r *folder.Reserve, dir string, storedBytes int64) (freeBy
 }
 
 // judgeSpace computes and publishes the value of [Store.Space]. It returns the function that drops or remakes the
-// mirror backend, if either is due.
+// second backend, if either is due.
 func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func()) {
 	r, reserve, last, now := s.current(), authority.reserve, s.Space(), s.options.Now()
 	logRate := s.budget.LogRate()
@@ -286,8 +286,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	if last.Full {
 		writesNeed = mirrorNeeds // so that the verdict does not flap
 	}
-	// The mirror backend may have the only intact copy of what the authoritative backend cannot read, so it is not
-	// dropped until that damage is repaired.
+	// The second backend may have the only intact copy of what the primary backend cannot read, so it is not dropped
+	// until that damage is repaired.
 	expendable := s.knownFault() == nil
 	// Writes are not newly refused while an abandoned backend or obsolete snapshots are still being deleted, since that
 	// will free space.
@@ -306,7 +306,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	s.verdict.Store(&next)
 
 	// A compaction takes space before it frees more, so that time does not count as a shortage, unless writes to the
-	// authoritative backend or the mirror backend are being refused.
+	// primary backend or the second backend are being refused.
 	compacting := (s.blobs.writers > 0 || dead) && !next.Full && now >= s.space.refusedUntil
 	short := r.Mirror.Exists() && (mirrorRoom < mirrorNeeds || now < s.space.refusedUntil)
 	roomy := awaited && !dropping && mirrorRoom >= mirrorNeeds
@@ -373,9 +373,9 @@ func (s *Store) evictMirror() {
 	s.log.Error("the disk is nearly full, so the mirror is deleted; to switch to it now needs a new copy", "backend", doomed.Backend)
 }
 
-// evictIfShort is for a mirror backend that has failed for lack of space, and so is lost anyway. If the disk is still
-// too full, it evicts the mirror at once, instead of letting it be copied afresh. It does nothing, and reports false,
-// during a start or Close.
+// evictIfShort is for a second (mirror) backend that has failed for lack of space, and so is lost anyway. If the disk
+// is still too full, it evicts the mirror at once, instead of letting it be copied afresh. It does nothing, and reports
+// false, during a start or Close.
 func (s *Store) evictIfShort() bool {
 	s.mu.Lock()
 	open := !s.closing && !s.starting
@@ -404,7 +404,7 @@ func (s *Store) remakeMirror() {
 	}
 }
 
-// mirrorLacksRoom reports whether a write to the mirror backend has just found no space. It needs mu.
+// mirrorLacksRoom reports whether a write to the second backend has just found no space. It needs mu.
 func (s *Store) mirrorLacksRoom() bool { return s.options.Now() < s.space.refusedUntil }
 
 // mirrorMayWait notes that a write to the second backend has found no space, and reports whether that backend is still

@@ -79,8 +79,8 @@ func (s *Store) start() error {
 	return s.markStart(complete, witnessInRecord, evidence.MemoryRestored)
 }
 
-// gatherEvidence opens the authoritative backend, and collects all that bears on whether the disk is current. It also
-// draws the boot, the random number that names this run, and adds that to the history.
+// gatherEvidence opens the primary backend, and collects all that bears on whether the disk is current. It also draws
+// the boot, the random number that names this run, and adds that to the history.
 func (s *Store) gatherEvidence() (e freshness.Evidence, boot uint64, err error) {
 	e, err = s.recover()
 	if unreadable(err) && s.authority == nil {

@@ -130,7 +130,7 @@ func (m *mirror) estimate() backlog {
 	return last.left
 }
 
-// ownBytes estimates the space that deleting the mirror backend would free.
+// ownBytes estimates the space that deleting the second backend would free.
 func (m *mirror) ownBytes(r *record.Record) int64 {
 	bytes, shares := m.DiskBytes(), m.s.expectsToShare(r.Authority, r.Mirror)
 	for _, c := range m.shadows {
@@ -191,7 +191,7 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// heldUp says what is delaying the work on the mirror backend, or returns "". It needs mu.
+// heldUp says what is delaying the work on the second backend, or returns "". It needs mu.
 func (s *Store) heldUp() string {
 	if f := s.follower; f != nil && f.closing {
 		for _, h := range s.blobs.held {

@@ -35,8 +35,8 @@ func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 	return false, err
 }
 
-// verifyEntries compares the next range. If the copy has read that range from the authoritative backend, it need not be
-// read a second time. Entries that the writer gave to both backends are read from both.
+// verifyEntries compares the next range. If the copy has read that range from the primary backend, it need not be read
+// a second time. Entries that the writer gave to both backends are read from both.
 func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 	if first > c.checked {
 		c.digests = c.digests.within(first-1, everything)
@@ -139,7 +139,7 @@ func (m *mirror) verifyChunk(c *shadow) error {
 	return nil
 }
 
-// verifyRecords checks that the mirror backend reads back the records that it was given, and no others.
+// verifyRecords checks that the second backend reads back the records that it was given, and no others.
 func (m *mirror) verifyRecords() error {
 	stored, err := m.records()
 	if err != nil {
@@ -220,7 +220,7 @@ func (m *mirror) rereadIfDue(written int) (bool, error) {
 	return true, unopenable(hindersStart(err))
 }
 
-// unopenable turns an error in the files that the mirror backend's next Open needs into a mismatch.
+// unopenable turns an error in the files that the second backend's next Open needs into a mismatch.
 func unopenable(err error) error {
 	if err == nil {
 		return nil
@@ -228,7 +228,7 @@ func unopenable(err error) error {
 	return unlessPassing(err, mismatch("it could not be opened again: "+err.Error()))
 }
 
-// readMirror reads entries from the mirror backend that should add up to the given number of bytes. A failed read
+// readMirror reads entries from the second backend that should add up to the given number of bytes. A failed read
 // counts as a mismatch.
 func readMirror(mirror backend.Source, g backend.GroupID, first, last uint64, bytes int) ([]backend.Entry, error) {
 	theirs, err := mirror.Entries(g, first, last, bytes+1)

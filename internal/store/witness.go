@@ -41,7 +41,7 @@ const (
 )
 
 type witness struct {
-	// syncing is the mirror backend that is synced for each batch, or nil. It is set under that mirror's writing lock.
+	// syncing is the second backend that is synced for each batch, or nil. It is set under that mirror's writing lock.
 	syncing atomic.Pointer[instance]
 	// notes has the open files that hold the checksums of the last two batches, by path. It is under the second
 	// backend's writing lock.

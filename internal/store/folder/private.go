@@ -22,7 +22,7 @@ import (
 type privateFolder struct {
 	*os.File
 	stat unix.Stat_t
-	// held has, by name, each mark that has been opened. Those files stay open and locked until Close.
+	// held has, by name, each watermark file that has been opened. Those files stay open and locked until Close.
 	held map[string]*os.File
 }
 
@@ -158,9 +158,9 @@ func (p *privateFolder) Open(name string, create bool) (disk.File, error) {
 	return disk.FileOf(f), nil
 }
 
-// holdMark locks a sync watermark from its first opening until the folder is closed. A store and its copies share one
-// watermark, which must not show two of them to be current at once: each would vote and count without knowing what the
-// other has promised.
+// holdMark locks a watermark file, which records how far a store's disk is synced, from its first opening until the
+// folder is closed. A store and its copies share that file, which must not show two of them to be current at once: each
+// would vote and count in quorums without knowing what the other has promised.
 func (p *privateFolder) holdMark(name string, f *os.File) (disk.File, error) {
 	held := p.held[name]
 	if held != nil && sameFile(held, f) {
@@ -187,7 +187,7 @@ func (p *privateFolder) Lost(mark string) bool {
 	return errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(held, named)
 }
 
-// heldMark is a locked mark. Closing it does nothing, since the lock must last until the folder is closed.
+// heldMark is a locked watermark file. Closing it does nothing, since the lock must last until the folder is closed.
 type heldMark struct{ disk.File }
 
 func (heldMark) Close() error { return nil }
@@ -198,7 +198,8 @@ func sameFile(a, b *os.File) bool {
 	return errA == nil && errB == nil && os.SameFile(first, second)
 }
 
-// Close unlocks the marks before it closes them. A child process that is just being started shares their descriptors, and would keep the locks.
+// Close unlocks the watermark files before it closes them. A child process that is just being started shares their
+// descriptors, and would keep the locks.
 func (p *privateFolder) Close() (err error) {
 	for _, f := range p.held {
 		err = errors.Join(err, unix.Flock(int(f.Fd()), unix.LOCK_UN), f.Close())

@@ -9,7 +9,7 @@ import (
 // StretchBytes is how much of a file is read ahead at once.
 const StretchBytes = 256 << 10
 
-// ReadAhead speeds up the verification of a mirror backend, which reads the log group by group. One group's entries lie
+// ReadAhead speeds up the verification of a second backend, which reads the log group by group. One group's entries lie
 // far apart, and each would cost the device an operation. So the first read in each stretch of a file fetches the whole
 // stretch, within the disk's budget.
 type ReadAhead struct {

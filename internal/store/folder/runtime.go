@@ -10,8 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// MarkSuffix ends the name of a sync watermark's file. A real runtime folder locks such a file for as long as the
-// folder is open.
+// MarkSuffix ends the name of a watermark file, which records how far a store's disk is synced. A real runtime folder
+// locks such a file for as long as the folder is open.
 const MarkSuffix = ".mark"
 
 // Runtime is the folder that holds the watermarks (marks), whose files survive the process but not a reboot. Nothing in
@@ -46,8 +46,8 @@ func ReadFile(folder Runtime, name string) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(f, 0, size))
 }
 
-// ErrUnfit says that a real folder cannot be trusted with a sync watermark. The other errors wrap it, and give the
-// reason.
+// ErrUnfit says that a real folder cannot be trusted with the file that records how far a store's disk is synced. The
+// other errors wrap it, and give the reason.
 var (
 	ErrUnfit    = errors.New("the runtime folder is unfit for a mark")
 	ErrNotOurs  = fmt.Errorf("%w: it is another user's", ErrUnfit)

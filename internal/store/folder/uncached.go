@@ -8,11 +8,13 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// SyncedFiles are the open files that a backend has synced while it was the mirror, and that may still be in the page cache.
-// They are evicted before a verification, so that it reads the device, or else when they are closed.
-// They are not evicted at each sync, since the next append would then wait for a read of the log's last page.
+// SyncedFiles tracks the open files that a backend has synced while it held the second copy in a migration, and that
+// may still be in the page cache. They are evicted before that copy is verified, so that the reads reach the device, or
+// else when they are closed. They are not evicted at each sync, since the next append would then wait for a read of the
+// log's last page.
 type SyncedFiles struct {
-	// IsMirror says that the backend is the mirror now. The files of the authority are not tracked.
+	// IsMirror says that the backend now holds the second copy of the store's data. The primary backend's files are not
+	// tracked.
 	IsMirror atomic.Bool
 	// Ahead is nil unless the files are being read ahead.
 	Ahead atomic.Pointer[ReadAhead]
@@ -73,7 +75,7 @@ type uncachedFile struct {
 	path    string
 	among   *SyncedFiles
 	saveLog func(disk.Write) error
-	// synced says that the mirror backend has synced the file since it was last evicted.
+	// synced says that the second backend has synced the file since it was last evicted.
 	synced atomic.Bool
 	// evicting keeps Close from overtaking an eviction.
 	evicting sync.Mutex

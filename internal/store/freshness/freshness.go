@@ -44,8 +44,8 @@ type Owner struct {
 	// Stop ends all writing, and returns the error that Err returns from then on.
 	Stop func(cause error) error
 	Err  func() error
-	// Disown is like Stop, for a machine that was restored together with its memory. It also invalidates the sync
-	// watermark.
+	// Disown is like Stop, for a machine that was restored together with its memory. It also invalidates the record in
+	// that memory of how far the disk was synced.
 	Disown func(cause error)
 }
 

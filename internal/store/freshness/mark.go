@@ -16,13 +16,14 @@ import (
 
 const (
 	markMagic = "AFLOATM1"
-	// voidMagic overwrites markMagic in a sync watermark that was restored together with the disk, and so proves
-	// nothing.
+	// voidMagic overwrites the start of a watermark file (the record in memory of how far the disk was synced) that was
+	// restored together with the disk, and so proves nothing.
 	voidMagic = "AFLOATX1"
 )
 
-// MarkName names a store's sync watermark in the runtime folder. The name has the store's id and not its path. So a new
-// store, created where a volume has failed to mount, does not overwrite the watermark of the store on that volume.
+// MarkName names the watermark file, in the runtime folder, that records how far a store's disk is synced. The name has
+// the store's id and not its path. So a new store, created where a volume has failed to mount, does not overwrite the
+// file of the store on that volume.
 func MarkName(host backend.HostID, store uint64) string {
 	return fileName(host, store, folder.MarkSuffix)
 }
@@ -136,8 +137,8 @@ func (f *MarkFile) Advance(to record.Mark) error {
 	})
 }
 
-// VouchFor records in the sync watermark that both backends of a pair have been given every batch up to sequence. It
-// changes nothing if the watermark has passed that number. A pair of 0 withdraws the claim.
+// VouchFor records that both of the store's backends, which pair identifies, have been given every batch up to the
+// number sequence. It changes nothing if the file already records a later batch. A pair of 0 withdraws the claim.
 func (f *MarkFile) VouchFor(pair, sequence uint64) error {
 	return f.change(func(m *record.Mark) {
 		if m.Sequence <= sequence {
@@ -160,8 +161,8 @@ func (f *MarkFile) change(change func(*record.Mark)) error {
 	return nil
 }
 
-// Void invalidates the sync watermark, which tells the next start that the machine was restored together with its
-// memory.
+// Void invalidates the record of how far the disk was synced, in a way that tells the next start that the machine was
+// restored together with its memory.
 func (f *MarkFile) Void() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()

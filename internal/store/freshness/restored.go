@@ -11,8 +11,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A virtual machine that is restored together with its memory has a sync watermark that matches its old disk. Two files
-// beside the watermark reveal such a restore, even if the process restarts before anyone has noticed.
+// A store detects an old disk by a watermark file in memory, which records how far the disk was synced. But if a
+// virtual machine is restored together with its memory, that file matches the old disk. Two files beside it reveal such
+// a restore, even if the process restarts before anyone has noticed.
 const (
 	// TalliesSuffix ends the name of the file with the transport's counters, which the peers check for having gone back.
 	TalliesSuffix, talliesMagic = ".tallies", "AFLOATT1"

@@ -18,10 +18,10 @@ type Evidence struct {
 	// has chosen. It is nil if there is neither.
 	Mark *record.Mark
 
-	// MirrorSequence is the highest sync number that the mirror backend may have been given.
+	// MirrorSequence is the highest batch number that the second backend may have been given.
 	MirrorSequence uint64
-	// MirrorWasAuthority says that the mirror backend was the authoritative backend until an offline rollback, which
-	// found the present authority complete.
+	// MirrorWasAuthority says that the second backend was the primary until an offline rollback, which found the
+	// present primary complete.
 	MirrorWasAuthority bool
 	// TakenUpStale says that an offline rollback has switched to a backend that may lack acknowledged writes, and that
 	// the host has not started since.
@@ -54,7 +54,7 @@ const (
 	// Unknown means that nothing shows the disk to be current, and nothing shows it to be old. That is normal after a
 	// reboot, unless a durable anchor file records how far the disk was synced.
 	Unknown State = iota
-	// Current means that the disk holds all that the sync watermark says was acknowledged.
+	// Current means that the disk holds every batch that a record outside it shows to have been acknowledged.
 	Current
 	// Behind means that the disk has lost something that was acknowledged.
 	Behind
@@ -73,8 +73,8 @@ type Verdict struct {
 	// an offline rollback to an incomplete backend does not lower it.
 	KeptLimit backend.Standing
 
-	// MirrorIsNewer means that the mirror backend may have acknowledged writes that the authoritative backend lacks,
-	// and so must be kept.
+	// MirrorIsNewer means that the second backend may have acknowledged writes that the primary backend lacks, and so
+	// must be kept.
 	MirrorIsNewer bool
 	// TakenOnTrust means that some replica still counts as up to date only because of TrustDisk.
 	TakenOnTrust bool
@@ -134,9 +134,9 @@ func (e Evidence) byMark() State {
 	return Behind
 }
 
-// mirrorIsNewer reports whether the mirror shows that the authoritative backend has lost acknowledged writes, as it has
-// if its volume alone was restored. A mirror is given each batch while the authority syncs it, so it is normally at
-// most one batch ahead, and that batch was not acknowledged.
+// mirrorIsNewer reports whether the mirror shows that the primary backend has lost acknowledged writes, as it has if
+// its volume alone was restored. A mirror is given each batch while the primary syncs it, so it is normally at most one
+// batch ahead, and that batch was not acknowledged.
 func (e Evidence) mirrorIsNewer(byMark State) bool {
 	switch {
 	case byMark == Current:
@@ -151,8 +151,9 @@ func (e Evidence) mirrorIsNewer(byMark State) bool {
 	return e.MirrorSequence > e.Sequence+1
 }
 
-// Choose returns the sync watermark by which to judge a disk whose STORE has the given generation, or nil. mark is the
-// one in the runtime folder, or nil. anchors has the value of each intact anchor file.
+// Choose picks the record of how far the disk was synced, by which to judge a disk whose STORE file has the given
+// generation. It returns nil if there is none. mark is the record in memory, or nil. anchors has the value of each
+// intact durable copy of it.
 func Choose(mark *record.Mark, anchors []record.Mark, generation uint64) *record.Mark {
 	if len(anchors) == 0 {
 		return mark

@@ -16,7 +16,8 @@ type Kept struct {
 	// backend. Whatever lowers the trust in the primary's replicas lowers Limit too, since those may have voted or
 	// acknowledged entries meanwhile.
 	Limit backend.Standing
-	// Sequence is a sync number that the backend is known to have reached. If its files show less, they are an old copy.
+	// Sequence is a batch number that the backend is known to have reached. If its files show less, they are an old
+	// copy.
 	Sequence uint64
 	// Boot is the id of the store's last start in which this backend was the primary, or 0 if that no longer matters.
 	Boot uint64

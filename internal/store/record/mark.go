@@ -42,7 +42,8 @@ func (r *Record) LastMarks(sequence uint64) (marks []Mark) {
 	return marks
 }
 
-// LeaveMark records in LeftMarks that a start has not found the last run's sync watermark, which may yet turn up.
+// LeaveMark records in LeftMarks that a start has not found the watermark file in which the last process noted how far
+// the disk was synced. That file may yet turn up.
 func (r *Record) LeaveMark(sequence uint64) {
 	r.LeftMarks = append(r.LeftMarks, r.LastMarks(sequence)...)
 	r.LeftMarks = r.LeftMarks[max(len(r.LeftMarks)-MaxLeftMarks, 0):]

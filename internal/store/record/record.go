@@ -41,8 +41,8 @@ type Record struct {
 
 	// Generation counts the writes of the record.
 	Generation uint64
-	// Sequence is a sync number that the authoritative backend had reached before this record was written. Each synced
-	// batch takes the next number.
+	// Sequence is a batch number that the primary backend had reached before this record was written. Each synced batch
+	// takes the next number.
 	Sequence uint64
 	// Boot is a random id, drawn anew at each start of the store.
 	Boot uint64
@@ -65,18 +65,18 @@ type Record struct {
 	// Kept lists the backends that are out of use but may hold the last copy of a write, oldest first.
 	Kept []Kept
 
-	// Pending means that the mirror backend is to become the authoritative backend.
+	// Pending means that the second backend is to become the primary backend.
 	Pending bool
-	// Paused means that an operator has paused the work on the mirror backend.
+	// Paused means that an operator has paused the work on the second backend.
 	Paused bool
 	// WayBack means that Mirror was once the primary backend, and is kept for a rollback. It stays set after that
 	// backend is deleted to free space, so that it is made again.
 	WayBack bool
-	// InStep means that the mirror backend has synced every batch that was acknowledged.
+	// InStep means that the second backend has synced every batch that was acknowledged.
 	InStep bool
-	// Importing means that the authoritative backend is being filled from a backup, and is not yet complete.
+	// Importing means that the primary backend is being filled from a backup, and is not yet complete.
 	Importing bool
-	// Mismatch, unless "", says where the mirror backend was found to differ from the authoritative backend.
+	// Mismatch, unless "", says where the second backend was found to differ from the primary backend.
 	Mismatch string
 	// Evicted is the type of a second backend that was deleted to free space, until there is another second backend.
 	Evicted string
@@ -126,7 +126,7 @@ func (r *Record) Target() string {
 	return ""
 }
 
-// DropMirror gives the mirror backend up, and lists it in Dropping so that its files are deleted.
+// DropMirror gives the second backend up, and lists it in Dropping so that its files are deleted.
 func (r *Record) DropMirror() {
 	if r.Mirror.Exists() {
 		r.Dropping = append(r.Dropping, r.Mirror)
@@ -143,11 +143,11 @@ func (r *Record) SwapRoles(checksum string) {
 	r.Checksum = checksum
 }
 
-// LiesApart reports whether the authoritative backend and the mirror backend are in different parent folders, and so
-// may be on different disks.
+// LiesApart reports whether the primary backend and the second backend are in different parent folders, and so may be
+// on different disks.
 func (r *Record) LiesApart() bool { return r.Mirror.Parent != r.Authority.Parent }
 
-// MirrorsOutside returns the mirror backend and the former mirrors in Dropping, but only those that are outside the
+// MirrorsOutside returns the second backend and the former mirrors in Dropping, but only those that are outside the
 // store's folder.
 func (r *Record) MirrorsOutside() []Place {
 	return slices.DeleteFunc(append([]Place{r.Mirror}, r.Dropping...), func(p Place) bool { return p.Parent == "" })
