@@ -67,8 +67,8 @@ type Budget struct {
 	// waits until everything charged before it is paid, so callers are served in order.
 	charged, paid float64
 	paidAt        time.Duration
-	// prepaid counts the bytes of bulk work that SpendOnLog has charged, and that the log has not synced yet. They are
-	// left out of the log's measured rate.
+	// prepaid counts the bytes that background work has announced with SpendOnLog, and that the log has not synced yet.
+	// They are left out of logRate, so that such work does not raise its own limit.
 	prepaid int
 	// hurrying counts the calls of Hurry that have not been ended.
 	hurrying int

@@ -141,8 +141,9 @@ func (s *survey) common() Goal {
 	return common
 }
 
-// forwardGoal fills in the parts of the goal that the operator left out, from the open rollout or the last commit. If
-// the operator names a different release, the default backend is the one that the hosts use now.
+// forwardGoal fills in the program or backend that the operator left out. It takes them from the rollout that is not
+// yet committed (open), or else from the last committed one. If the operator names a different release, the default
+// backend is the one that the hosts use now.
 func (s *survey) forwardGoal(asked Goal, open *Ends) (Goal, error) {
 	var base Goal
 	switch {

@@ -117,8 +117,8 @@ func (b *findingsBook) unsettled(recorded []afloat.GroupID) []afloat.GroupID {
 	return slices.Compact(slices.Sorted(slices.Values(append(sortedKeys(b.Differences), recorded...))))
 }
 
-// takeFindings carries out the order in which a controller reports what it found when comparing all of this host's
-// groups.
+// takeFindings handles the admin request in which a controller tells this host what it found when it compared the
+// replicas of all of this host's groups.
 func (a *Agent) takeFindings(ctx context.Context, o order) error {
 	a.findings.replace(o.Findings)
 	if len(o.Findings.Differences) == 0 {

@@ -85,9 +85,10 @@ func (s *survey) suspicions() []string {
 		listed("group", groups), listed("host", s.oldDisks()))}
 }
 
-// toAcceptInstead returns the hosts on new stores, if an operator's confirming those stores (`afloat host accept`)
-// would spare the riskier step of declaring other disks current (vouching). That is so if the groups whose disks are in
-// doubt have all of their voters, and wait only for answers from those hosts.
+// toAcceptInstead returns the hosts whose new stores an operator should confirm with `afloat host accept`. That is
+// safer than vouching, which declares a disk current although it may be an old copy. It is enough only if each group
+// with such a disk has all of its voters, and waits only for answers from those hosts. Otherwise the result is
+// empty.
 func (s *survey) toAcceptInstead() []afloat.HostID {
 	if len(s.down) > 1 {
 		return nil

@@ -126,7 +126,7 @@ func (f *Findings) noteDifference(group backend.GroupID, index uint64, live, nex
 	addExample(r, status.Example{Group: group, Index: index, Input: next.Input, Live: onlyIn(live, next), Next: onlyIn(next, live)})
 }
 
-// maxLines bounds the lines of one step that a report has.
+// maxLines is the most lines that a report shows for one execution of an application's rule (a step).
 const maxLines = 8
 
 // onlyIn returns the first lines of a step that another lacks.

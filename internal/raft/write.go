@@ -83,7 +83,8 @@ func (n *Node) stateChanged() { n.versions.change() }
 // sent until that change is synced.
 func (n *Node) promise() { n.versions.promise() }
 
-// PromiseSynced reports whether the group's history id (incarnation), the term and the vote are durable.
+// PromiseSynced reports whether the term, the vote and the incarnation are durable. The incarnation is an id that
+// the group gets at its bootstrap, and that changes with each forced recovery.
 func (n *Node) PromiseSynced() bool { return n.versions.isSynced(n.versions.promised) }
 
 // TakeWrite fills w with what has changed since the last call, and reports whether anything has.

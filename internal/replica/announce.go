@@ -26,7 +26,8 @@ import (
 type announcement struct {
 	group backend.GroupID
 	kind  string
-	// number distinguishes the replies to the announcement from the replies to the bootstrap's questions.
+	// number is sent with the announcement and returned in each reply. It tells those replies from the replies to the
+	// other messages that a host sends while it bootstraps the group.
 	number  backend.Incarnation
 	awaited []backend.HostID
 	// proposer, unless nil, is the bootstrap that takes its next step on each reply. until is when the announcement is

@@ -12,7 +12,8 @@ const maxRuns = 4096
 // History lists the runs of a store, each from one start to the next stop, that have led to this disk, and how much of
 // each the disk holds. The zero History covers no position.
 type History struct {
-	// last is the id of the store's most recent start. How far the store came after it is known only at the next start.
+	// last is the id of the store's most recent start. How many writes the store synced after that start is recorded
+	// only at the next one.
 	last uint64
 	// ends has the position that the store reached after each earlier start, oldest first, without the store's id.
 	ends []Point

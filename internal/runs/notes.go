@@ -22,7 +22,7 @@ type Change int
 // These are the outcomes of [Notes.Take].
 const (
 	Unchanged Change = iota
-	// Advanced means that the peer's store has come further, without having restarted.
+	// Advanced means that the peer's store has synced more writes, without having restarted.
 	Advanced
 	// NewRun means that the record is now of another start of the peer's store. The record should be durable before any
 	// message from that start is processed.

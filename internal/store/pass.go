@@ -95,7 +95,8 @@ type session struct {
 	// rereading is set from a switch of backends until the former primary has been read again from the device. cached
 	// says that the second backend's files may still be in the page cache.
 	rereading, cached bool
-	// verifyAt is when a pass should next verify as well as copy.
+	// verifyAt is when the next round of copying to the second backend should also read the entries back and compare
+	// them.
 	verifyAt time.Duration
 	// restUntil delays the first verification of a second backend that already gets every batch. It is set after a
 	// switch back to the old backend, and after the start of a host with very many groups.

@@ -81,8 +81,8 @@ func (c *shadow) unchecked() bool {
 	return first <= last || c.inDoubt() || c.blob.checked < c.wantChunks()
 }
 
-// toCheck returns the next entries to verify: those whose sum was lost, or else
-// those after checked and up to limit. If there are none, first > last.
+// toCheck returns the next range of entries to compare between the two backends: those whose checksum was dropped,
+// or else those after c.checked and up to limit. If there are none, first > last.
 func (c *shadow) toCheck(limit uint64) (first, last uint64) {
 	base, snapshot := c.want.state.Base.Index, c.want.state.Snapshot.Index
 	if first = max(c.checked, base) + 1; first <= snapshot {

@@ -20,8 +20,8 @@ type Evidence struct {
 
 	// MirrorSequence is the highest batch number that the second backend may have been given.
 	MirrorSequence uint64
-	// MirrorWasAuthority says that the second backend was the primary until an offline rollback, which found the
-	// present primary complete.
+	// MirrorWasAuthority says that `afloat store rollback` has swapped the roles of the two backends while the host was
+	// stopped. It had a durable record that the backend which the host now reads from was complete.
 	MirrorWasAuthority bool
 	// TakenUpStale says that an offline rollback has switched to a backend that may lack acknowledged writes, and that
 	// the host has not started since.
