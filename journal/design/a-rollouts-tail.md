@@ -44,6 +44,8 @@ A rollout is a fifth quicker for a write going forward, and the ratio is worse, 
 **What stands in the way is the state after the switch,** which is at 1.4 by itself, with its second log to sync. The steps forward add under 0.05 to it, and those back 0.16 to 0.29.
 Catching up still has a quarter of the slow writes forward, in a twentieth of all. Nothing was built against that, and format 1 was not measured again.
 
+[One flush after the switch](one-flush-after-the-switch.md) was tried against that state, and [the release](../results/release.md) has the last figures.
+
 ## Yielding within a step
 
 A step of the mirror reads 1 MiB, and yielded only at its end. A probe of the thread's processor time showed stretches of milliseconds. It now reads pieces of 128 KiB, and yields between them unless the writer waits for it.

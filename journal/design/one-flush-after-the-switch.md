@@ -41,7 +41,7 @@ The prototype holds flat's locks while Pebble writes, gives each backend the oth
   To trust only what this process has written would have passed our benchmark, whose hosts are young, and gained an aged host nothing just after its switch.
 
 All of `test/powercut` passed with it, with the real 4e5f285d, and so did the store's tests and the torture of real processes. A new test cuts the power after seven kinds of write, on four kinds of ext4.
-Two controls failed it as they should. With the file's size in place of `FIEMAP`, writes into a hole and into reserved blocks were lost on one kind. Without the write-out, overwrites were lost on three. Two more controls were not finished, and nobody else has read the code.
+Two controls failed it as they should. With the file's size in place of `FIEMAP`, writes into a hole and into reserved blocks were lost on one kind. Without the write-out, overwrites were lost on three. Two more controls were not finished, the scenarios on the real clock were cut off after five minutes on crowded cores, and nobody else has read the code.
 
 ## Why it was not merged
 It was timed twice, three times each in turn with main. The machine's host was busy for most of both: its processors waited for up to 418 s in one run, where a quiet run has under 2.

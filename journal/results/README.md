@@ -2,7 +2,7 @@
 
 These runs are of earlier code; [the manual](../../docs/results/README.md) has the present figures. Raw outputs are in commit ba9a1e0c, under `docs/results` and `journal/testing`. This page sums up every run, the old ones and the misses included. Each link names the commit, the command and the machine.
 
-[Speed at each stage of a rollout](speed.md) · [against other libraries](peers.md) · [100,000 groups on a host](dense.md) · [what clients feel in a rollout](main-job.md) · [migrating an aged host](migration.md) · [what admission and the failure detector cost](pauses-and-overload.md) · [what the fixes cost](cost-of-the-fixes.md) · [after the switch, and going back](after-the-switch.md) · [stock clients through a door](door.md) · [400 hosts on one machine](wide.md) · [on real machines](scale.md) · [the independent check](independent-check.md) · [the check of every promise](promises/README.md)
+[The speed of 0.1.0, aim by aim](release.md) · [Speed at each stage of a rollout](speed.md) · [against other libraries](peers.md) · [100,000 groups on a host](dense.md) · [what clients feel in a rollout](main-job.md) · [migrating an aged host](migration.md) · [what admission and the failure detector cost](pauses-and-overload.md) · [what the fixes cost](cost-of-the-fixes.md) · [after the switch, and going back](after-the-switch.md) · [stock clients through a door](door.md) · [400 hosts on one machine](wide.md) · [on real machines](scale.md) · [the independent check](independent-check.md) · [the check of every promise](promises/README.md)
 
 ## The largest run so far
 
