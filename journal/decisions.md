@@ -221,3 +221,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [Slow and dead hosts: a repair shares out, a loading host is waited for, a quick canary, and starved forks](design/slow-hosts-in-rollouts.md).
 - [Three packages out of the store, and one verdict on a disk](design/store-packages-and-the-verdict.md), and [the checks that moved with them](testing/changed-checks-store-packages.md).
 - [The simulator's rare failures before the release](testing/the-last-seeds.md), and [the checks that changed](testing/changed-checks-outages.md).
+- [The scripts of old bugs, run on the release](testing/old-scripts-on-the-release.md).

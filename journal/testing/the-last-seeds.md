@@ -43,3 +43,13 @@ So we swept fresh seeds, and traced each failure. None lost a write or gave a wr
 | 284011002 | A group paused for four timeouts under a leader that could receive no large packet. | One follower found the path failing, and needed the other's vote. The other's connection was replaced just as the leader found it failing, and neither of the next verdicts came for three timeouts. Why they did not is not traced. | **None.** |
 
 **In all,** 13 of 193,000 seeds failed, for twelve causes. Eight seeds' causes are mended and five are not. The sweeps after the first had the looser operator. Since nearly every failure had a cause of its own, expect a few more in any 200,000.
+
+## The release's sweep, at 446d9a8c8: ten of 200,000 fail
+
+Ten of 180,000 seeds from 293000000 failed, and none of 20,000 anchored seeds from 294000000. None lost a write or gave a wrong answer. The code was frozen, so all ten still fail.
+
+| seed | what happened | cause | known? |
+|---|---|---|---|
+| 293013847, 293033612, 293054319, 293074026, 293116565, 293161500, 293161713, 293172255 | No leader. In the first and the last, one host stayed down. | Under `TrustDisk`, rebooted replicas waited for two or three hosts that were down or not accepted. Status named the wait and its remedies. In a scratch build whose operator vouches when status asks, all eight pass. | Yes: the wait under `TrustDisk`, as in 280035829. |
+| 293094112 | No leader, with two of three replicas stale. | Host 2's disk was restored. It voted while unproven, in an election that did not need its vote, and caught up. The simulator took it for healed, and restored host 3's disk. Late news then made host 2 stale too. | Yes: [core-154](../bugs/core/core-154-a-vote-that-was-not-needed.md). |
+| 293105828 | After a forced recovery, a new write was refused with `ErrTooOld`. | The refusal was right, and the observer wrong. This seed's session table holds three clients. Two clients had committed writes, and the recovery kept uncommitted writes of two more, so the table evicted the one that wrote at index 4. A fifth client then came with an `After` of 0. `mayHaveForgotten` counts only commands that were committed, three here, and so took an eviction for impossible. | New, and a fault of the simulator. It should also count the entries that a recovery keeps. |
