@@ -2,7 +2,7 @@
 
 **Decision.** The way back keeps its own `fdatasync`. A design in which it shares the authority's flush was built and passes the power cuts, but was not merged.
 **Holds:** yes, for 0.1.0.
-**Code:** none on main. The prototype is 139ec9813, on the branch `wip/speed-one-flush-prototype`. The safe form is d2cb06a22, on `wip/speed-shared-flush`.
+**Code:** none in the tree. The history keeps the prototype, 139ec9813, and the safe form, d2cb06a22.
 
 ## The problem
 [A rollout's p99](a-rollouts-tail.md) was 1.45 times that at rest going forward and 1.7 times going back, for an aim of 1.25. Resting after the switch was at 1.4 by itself.
