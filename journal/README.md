@@ -28,4 +28,4 @@ These entries explain most of the design.
 | How do 600 hosts carry 4,000 groups? | [cells](design/cells.md), [wide-fleets](design/wide-fleets.md), [the largest run](results/where-the-time-goes.md) |
 | How is a sharded service built on it? | [kit](design/kit.md), [kit-messages](design/kit-messages.md) |
 | What is public, and why? | [public-api](design/public-api.md) |
-| Why believe the tests? | [simulator](testing/simulator.md), [mutation](testing/mutation.md), [blind-bugs](testing/blind-bugs.md) |
+| Why believe the tests? | [simulator](testing/simulator.md), [mutation](testing/mutation.md), [blind-bugs](testing/blind-bugs.md), [the checks of 0.1.0](testing/checks-of-the-release.md) |
