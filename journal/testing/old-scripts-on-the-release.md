@@ -27,3 +27,8 @@ We ran that last script on both versions in turn, on four cores of the loaded ma
 An earlier run of 0.1.0 had 64,889 refusals. Without the delay, one run had none.
 So 0.1.0 does about as many writes, and refuses about twenty times as many. The cause was not traced, and nothing was measured on a quiet machine.
 One guess is that a flow now stays overloaded until it has refused nothing for an election timeout, where that state used to end with an empty queue.
+
+## The sixteen scripts of bugs that were known before that hunt
+
+Thirteen pass. Two show a resend that counts twice and a command that runs behind a failed one, both under `allow`; with the default settings neither script gets a write through, so they cannot set up.
+The third has four of five hosts wait after a reboot while the fifth stays down, which is [the known issue](../limits/impossible-reboot-with-none-to-spare.md) that anchors avoid.
