@@ -1,9 +1,9 @@
 # The check of every promise
 
 [The rig](../../../test/promises/README.md) runs real processes under faults, and holds what their clients saw against [the list of promises](../../../test/promises/AT-93481c62.md).
-It judges 126 of the 249. The others have tests of their own at most.
+At d0ea8a41 it judged 126 of the 249. The others have tests of their own at most.
 
-[The latest check](rehearsals-and-speed.md) ran the stages that its changes called for.
+[The check of release 0.1.0](release-0.1.0.md) is the latest. [The one before](rehearsals-and-speed.md) ran the stages that its changes called for.
 
 ## The latest whole run
 | 8435d5cd | 701 | all 76, eight at a time, on a crowded machine | No wrong answer, lost write or crash in 7.15 million answers. Five promises are broken (`docs/results/promises/8435d5cd-seed-701.txt` in commit ba9a1e0c): 17 and 76 by bugs, and 37, 40 and 126 where the rig was outdated or wrong (v) |
