@@ -56,6 +56,12 @@ func TestEachTroubleOfAVoterKeepsItFromBeingCountedOn(t *testing.T) {
 		}
 	}
 	s := soundFleet()
+	if s.reports[3].Replicas.ApplyLag = 10; s.caughtUp(3, nil) != nil {
+		t.Error("a host that votes in no group is held up by a few entries of its read-only replicas")
+	}
+	if s.reports[3].Replicas.ApplyLag = appliedSlack + 1; s.caughtUp(3, nil) == nil {
+		t.Error("a host whose read-only replicas are far behind has caught up")
+	}
 	if s.reports[3].Replicas.ApplyLag = 2*appliedSlack + 1; s.caughtUp(3, s.groups()) == nil {
 		t.Error("a host that has much to apply has caught up")
 	}
