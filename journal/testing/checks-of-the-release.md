@@ -1,6 +1,6 @@
 # The checks of release 0.1.0
 
-These ran on 32 busy cores, at 0e928db41. Later commits change only comments, documents, planted bugs and one new test.
+These ran on 32 busy cores, at 0e928db41. Later commits change only comments, documents, planted bugs, tests, and one line that lets a rollout pass a host with only read-only replicas.
 
 | check | result |
 |---|---|

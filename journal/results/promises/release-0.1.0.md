@@ -22,3 +22,7 @@ Real hosts of 4e5f285d, of both releases, rolled forward under load, back and fo
 ## Not run
 
 `backups`, `earlier-build`, `faulty-cells`, `faulty-release`, `stock-pipelines` did not fit in the time. The last of those is known to break 114. `blackouts` and `blackouts-anchored`, with 150 hosts, were left out because they [had run at an earlier commit](../dead-hosts-and-anchors.md).
+
+## After this check
+
+The stall of `read-only` was mended: a host that is placed in no group is allowed the entries of one. With that change the stage passes, on the same seed. The two stages that are out of date were left as they are.
