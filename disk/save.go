@@ -52,6 +52,24 @@ func (w Write) SaveWith(other Write) (longer time.Duration, err error) {
 	return time.Since(began), err
 }
 
+// SaveWithBoth is SaveWith for two other writes. It is a prototype.
+func (w Write) SaveWithBoth(second, third Write) (longer time.Duration, err error) {
+	if made, longer, err := saveAtOnce(w, second, third); made {
+		return longer, err
+	}
+	return 0, cmp.Or(w.saveByCalls(), second.saveByCalls(), third.saveByCalls())
+}
+
+// WriteOutOnly makes a write, and waits for the device to take it, with no flush. It is for measuring, and is not durable.
+func (w Write) WriteOutOnly() error {
+	raw := []rawWrite{{file: innermost(w.File), bytes: w.Bytes, offset: w.Offset, sharesFlush: true}}
+	if raw[0].file == nil {
+		return w.Save()
+	}
+	holdAndSave(raw, 0)
+	return nil
+}
+
 func (w Write) saveByCalls() error {
 	if len(w.Bytes) > 0 {
 		if _, err := w.File.WriteAt(w.Bytes, w.Offset); err != nil {

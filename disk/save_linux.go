@@ -41,8 +41,8 @@ func saveAtOnce(writes ...Write) (made bool, longer time.Duration, err error) {
 			return false, 0, nil
 		}
 	}
-	if len(raw) == 2 && writes[1].Overwrites {
-		raw[1].sharesFlush = raw[0].file.ext4Device() != 0 && raw[0].file.ext4Device() == raw[1].file.ext4Device()
+	for i := 1; i < len(raw); i++ {
+		raw[i].sharesFlush = writes[i].Overwrites && raw[0].file.ext4Device() != 0 && raw[0].file.ext4Device() == raw[i].file.ext4Device()
 	}
 	holdAndSave(raw, 0)
 	for _, w := range raw {
@@ -130,13 +130,16 @@ func writeAll(writes []rawWrite) bool {
 //go:norace
 func syncAll(writes []rawWrite) {
 	const writeOut = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
-	first, last := &writes[0], &writes[len(writes)-1]
-	if last.sharesFlush {
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, first.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
-		_, _, last.failure = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, last.fd, 0, 0, writeOut, 0, 0)
-		last.sharesFlush = last.failure != syscall.ENOSYS && last.failure != syscall.EPERM // A sandbox may forbid the call.
-	} else if first != last {
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, last.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
+	for i := 0; i < len(writes) && len(writes) > 1; i++ {
+		if i < len(writes)-1 || !writes[i].sharesFlush {
+			_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, writes[i].fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
+		}
+	}
+	for i := len(writes) - 1; i >= 0; i-- {
+		if w := &writes[i]; w.sharesFlush {
+			_, _, w.failure = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, w.fd, 0, 0, writeOut, 0, 0)
+			w.sharesFlush = w.failure != syscall.ENOSYS && w.failure != syscall.EPERM // A sandbox may forbid the call.
+		}
 	}
 	for i := range writes {
 		w := &writes[i]

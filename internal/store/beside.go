@@ -36,6 +36,9 @@ type sideBySide struct {
 type copyOffer struct {
 	copies chan disk.Write
 	saved  chan savedCopy
+	// wayBack is the way back's frame, which goes with the copy. around is called in place of saving such a frame.
+	wayBack *disk.Write
+	around  func(disk.Write) error
 }
 
 type savedCopy struct {
@@ -44,13 +47,19 @@ type savedCopy struct {
 }
 
 func newCopyOffer() *copyOffer {
-	return &copyOffer{make(chan disk.Write, 1), make(chan savedCopy, 1)}
+	return &copyOffer{copies: make(chan disk.Write, 1), saved: make(chan savedCopy, 1)}
 }
 
 // saveLog saves a write to the log, with any copy that is on offer.
 func (o *copyOffer) saveLog(log disk.Write) error {
 	select {
 	case batchCopy := <-o.copies:
+		if frame := o.wayBack; frame != nil {
+			o.wayBack = nil
+			delay, err := log.SaveWithBoth(*frame, batchCopy)
+			o.saved <- savedCopy{delay, err}
+			return err
+		}
 		delay, err := log.SaveWith(batchCopy)
 		o.saved <- savedCopy{delay, err}
 		return err

@@ -2,10 +2,19 @@ package store
 
 import (
 	"cmp"
+	"os"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
+
+// trial picks how the way back's frame is saved. All but the default are for measuring, and none of them is safe.
+//
+//   - one-flush: on the writer's thread, with the log and the copy, and by the log's flush.
+//   - no-flush: on its own thread, written out but never flushed.
+//   - no-sync: on the writer's thread, to the page cache alone.
+var trial = os.Getenv("AFLOAT_TRIAL")
 
 // proof is how a start after a power loss will tell damage to a batch from a write that was never synced.
 type proof int
@@ -69,7 +78,9 @@ func (s *Store) syncBatch(authority *instance, batch backend.Batch, order syncOr
 		toMirror = s.planDelivery(batch, usesCopier)
 	}
 	mirrorFirst := order.mirrorAtOnce && (order.overlap || batch.Sequence%2 == 0) // Without Run they take turns, so that a crash can leave either ahead.
-	if mirrorFirst {
+	nests := (trial == "one-flush" || trial == "no-sync") && mirrorFirst && order.overlap && order.proof == byCopy && toMirror.wayBack() != 0 &&
+		s.current().needsWayBack() && authority.copier.beside.apart == 0 && order.bytes < 32<<10
+	if mirrorFirst && !nests {
 		s.deliver(toMirror, order.overlap)
 	}
 	log := func() error {
@@ -77,8 +88,29 @@ func (s *Store) syncBatch(authority *instance, batch backend.Batch, order syncOr
 		defer func() { took = s.budget.SyncEnded(order.bytes) }()
 		return applyAndSync(authority, batch)
 	}
-	if order.proof == byCopy {
-		err = authority.copier.saveBeside(batchCopy{Batch: batch, wayBack: toMirror.wayBack()}, order.overlap, log)
+	withCopy := func() error {
+		return authority.copier.saveBeside(batchCopy{Batch: batch, wayBack: toMirror.wayBack()}, order.overlap, log)
+	}
+	if nests {
+		ours, theirs, saved := authority.copier.beside.offer, toMirror.to.mirror.copier.beside.offer, false
+		theirs.around = func(frame disk.Write) error {
+			if frame.Overwrites = true; trial == "no-sync" { // Nothing here knows that it does.
+				_, err := frame.File.WriteAt(frame.Bytes, frame.Offset)
+				return err
+			}
+			ours.wayBack, saved = &frame, true
+			if err = withCopy(); ours.wayBack != nil {
+				ours.wayBack = nil
+				return frame.Save()
+			}
+			return err
+		}
+		s.putDelivery(toMirror)
+		if theirs.around = nil; !saved {
+			err = withCopy()
+		}
+	} else if order.proof == byCopy {
+		err = withCopy()
 	} else {
 		err = log()
 	}

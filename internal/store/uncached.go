@@ -92,6 +92,18 @@ func (f *uncachedFile) Save(b []byte, offset int64) error {
 	if f.offer == nil {
 		return f.noteSync(w.Save())
 	}
+	if len(b) > 0 && f.among.isMirror.Load() {
+		switch around := f.offer.around; {
+		case around != nil:
+			f.offer.around = nil
+			return f.noteSync(around(w))
+		case trial == "no-sync":
+			_, err := f.WriteAt(b, offset)
+			return f.noteSync(err)
+		case trial == "no-flush":
+			return f.noteSync(w.WriteOutOnly())
+		}
+	}
 	return f.noteSync(f.offer.saveLog(w))
 }
 
