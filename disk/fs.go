@@ -5,8 +5,8 @@
 // What is assumed of a real disk: bytes written to a file are durable once
 // [File.Sync] has returned nil, and a name that was created, renamed or removed
 // is durable once [FS.SyncDir] of its folder has. Before that, a power loss may
-// keep any part of them, in any order, torn at 512-byte sectors. [Write.SaveWith] also
-// assumes that ext4 overwrites in place, and that a flush of a disk's cache covers every completed write.
+// keep any part of them, in any order, torn at 512-byte sectors. [Write.SaveWith] and [SharedFlush] also
+// assume that ext4 overwrites in place, and that a flush of a disk's cache covers every completed write.
 package disk
 
 import (

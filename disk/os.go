@@ -94,6 +94,8 @@ type osFile struct {
 	// device is the block device under the file if its file system is ext4, and otherwise 0. Only Linux looks that up, once.
 	device     uint64
 	findDevice sync.Once
+	// durable is empty unless the file has joined a [SharedFlush].
+	durable durableBlocks
 }
 
 func openOS(path string, flags int) (File, error) {
@@ -115,6 +117,7 @@ func newOSFile(f *os.File, flags int) File {
 // WriteAt leaves the partial pages at each end of a direct write to the cache,
 // where the writes before and after it will find them.
 func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
+	f.durable.noteWrite(offset, len(b))
 	from, to := directPart(b, offset)
 	if from == to || !f.writable {
 		return f.File.WriteAt(b, offset)
@@ -135,8 +138,14 @@ func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
 	return from + n + rest, err
 }
 
+func (f *osFile) Truncate(size int64) error {
+	f.durable.set(0, 0)
+	return f.File.Truncate(size)
+}
+
 // Allocate writes the zeros, where the file system cannot set blocks aside without.
 func (f *osFile) Allocate(size int64) error {
+	f.durable.set(0, 0)
 	at, err := f.Size()
 	if err != nil || at > size {
 		return err

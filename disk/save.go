@@ -34,7 +34,7 @@ func (w Write) Save() error {
 	if saver, ok := w.File.(Saver); ok {
 		return saver.Save(w.Bytes, w.Offset)
 	}
-	if made, _, err := saveAtOnce(w); made {
+	if made, _, err := saveAtOnce(nil, w); made {
 		return err
 	}
 	return w.saveByCalls()
@@ -43,7 +43,7 @@ func (w Write) Save() error {
 // SaveWith saves two writes, to different files, on one thread. Where [Overlaps] holds for both, the disk is given both before either is synced.
 // If the other overwrites, and both files are on one ext4, one flush of the disk's cache serves both. It returns how much longer the other took than the first.
 func (w Write) SaveWith(other Write) (longer time.Duration, err error) {
-	if made, longer, err := saveAtOnce(w, other); made {
+	if made, longer, err := saveAtOnce(nil, w, other); made {
 		return longer, err
 	}
 	err = w.saveByCalls()

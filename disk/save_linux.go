@@ -23,7 +23,7 @@ type rawWrite struct {
 	fd     uintptr
 	bytes  []byte
 	offset int64
-	// sharesFlush is set on the second write if the first file's sync will make it durable.
+	// sharesFlush is set on a later write if the first file's sync will make it durable.
 	sharesFlush bool
 
 	// written is false if the write has failed, or was short.
@@ -33,8 +33,9 @@ type rawWrite struct {
 }
 
 // saveAtOnce saves one or two writes without a processor. Unless it has made them, it has synced nothing, and the caller must make them again by ordinary calls.
-func saveAtOnce(writes ...Write) (made bool, longer time.Duration, err error) {
-	raw := make([]rawWrite, len(writes))
+// It leaves the outcome for a joiner, unless that is nil, in the joiner.
+func saveAtOnce(j *joiner, writes ...Write) (made bool, longer time.Duration, err error) {
+	raw := make([]rawWrite, len(writes), len(writes)+1)
 	for i, w := range writes {
 		raw[i] = rawWrite{file: innermost(w.File), bytes: w.Bytes, offset: w.Offset}
 		if raw[i].file == nil || len(w.Bytes) >= directBytes {
@@ -44,7 +45,17 @@ func saveAtOnce(writes ...Write) (made bool, longer time.Duration, err error) {
 	if len(raw) == 2 && writes[1].Overwrites {
 		raw[1].sharesFlush = raw[0].file.ext4Device() != 0 && raw[0].file.ext4Device() == raw[1].file.ext4Device()
 	}
-	holdAndSave(raw, 0)
+	if j == nil || j.file.ext4Device() != raw[0].file.ext4Device() {
+		holdAndSave(raw, 0)
+	} else {
+		all := append(raw, rawWrite{file: j.file, sharesFlush: true}) //nolint:gocritic // raw has the room, and sees the outcomes
+		holdAndSave(all, 0)
+		if joined := all[len(raw)]; joined.failure != 0 {
+			j.err = &fs.PathError{Op: "fdatasync", Path: j.file.Name(), Err: joined.failure}
+		} else {
+			j.durable = joined.syncedAt != 0 && raw[0].failure == 0
+		}
+	}
 	for _, w := range raw {
 		switch {
 		case w.written:
@@ -118,7 +129,7 @@ func writeAll(writes []rawWrite) bool {
 	return true
 }
 
-// syncAll first starts the write-back of the file that it does not wait for first, as the kernel itself may at any time.
+// syncAll first starts the write-back of each file that it does not wait for first, as the kernel itself may at any time.
 // If that fails, the wait reports it, so nothing rests on that call.
 //
 // A sync writes a file's pages and the metadata that leads to them, and then flushes the disk's cache. ext4 overwrites in place, so an
@@ -130,13 +141,21 @@ func writeAll(writes []rawWrite) bool {
 //go:norace
 func syncAll(writes []rawWrite) {
 	const writeOut = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
-	first, last := &writes[0], &writes[len(writes)-1]
-	if last.sharesFlush {
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, first.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
-		_, _, last.failure = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, last.fd, 0, 0, writeOut, 0, 0)
-		last.sharesFlush = last.failure != syscall.ENOSYS && last.failure != syscall.EPERM // A sandbox may forbid the call.
-	} else if first != last {
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, last.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
+	last := len(writes) - 1
+	waitedFirst := 0
+	if writes[last].sharesFlush {
+		waitedFirst = last
+	}
+	for i := range writes {
+		if i != waitedFirst {
+			_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, writes[i].fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
+		}
+	}
+	for i := last; i > 0; i-- {
+		if w := &writes[i]; w.sharesFlush {
+			_, _, w.failure = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, w.fd, 0, 0, writeOut, 0, 0)
+			w.sharesFlush = w.failure != syscall.ENOSYS && w.failure != syscall.EPERM // A sandbox may forbid the call.
+		}
 	}
 	for i := range writes {
 		w := &writes[i]

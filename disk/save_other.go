@@ -6,4 +6,8 @@ import "time"
 
 const canSaveAtOnce = false
 
-func saveAtOnce(...Write) (made bool, longer time.Duration, err error) { return false, 0, nil }
+func saveAtOnce(*joiner, ...Write) (made bool, longer time.Duration, err error) { return false, 0, nil }
+
+func (*osFile) ext4Device() uint64 { return 0 }
+
+func (*osFile) writtenUpTo(offset int64) int64 { return offset }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat/disk"
@@ -10,8 +11,13 @@ import (
 // A batch's copy (copies.go) is saved while the log is. The cheap way is for the thread that syncs the log to take the copy along:
 // it gives the disk both writes, and then syncs the two files in turn. On many disks the second sync then has next to nothing left to do.
 // Where it has, as on a file system that starts no write before it is synced, a second thread saves the copy.
+//
+// After the switch the way back has a log to sync too. Its goroutine writes the batch as always, and on ext4 then joins the flush of the authority's sync.
+// Each side keeps its own failures, and syncs by itself if the other is late. journal/design/one-flush-after-the-switch.md has the measurements.
 
 const (
+	// flushPatience is how long the authority and the way back wait for each other to share a flush. It matters only if one of them stalls.
+	flushPatience = 5 * time.Millisecond
 	// worthAThread is about the processor time that a second thread costs a batch. The first takes the copy along while that delays it by less.
 	worthAThread = 100 * time.Microsecond
 	// apartBatches is how many copies the second thread saves before the first tries again. A write waits for several hosts, whose tries together must stay out of the 99th percentile.
@@ -36,6 +42,10 @@ type sideBySide struct {
 type copyOffer struct {
 	copies chan disk.Write
 	saved  chan savedCopy
+	// leads is the flush that the log of an authority shares in saving that copy, and joins the one that a way back's next sync shares. Either may be nil.
+	leads, joins atomic.Pointer[disk.SharedFlush]
+	// used says that the backend saves its log through saveLog. One that does not would keep the other side of a flush waiting.
+	used atomic.Bool
 }
 
 type savedCopy struct {
@@ -44,19 +54,32 @@ type savedCopy struct {
 }
 
 func newCopyOffer() *copyOffer {
-	return &copyOffer{make(chan disk.Write, 1), make(chan savedCopy, 1)}
+	return &copyOffer{copies: make(chan disk.Write, 1), saved: make(chan savedCopy, 1)}
 }
 
 // saveLog saves a write to the log, with any copy that is on offer.
 func (o *copyOffer) saveLog(log disk.Write) error {
+	o.used.Store(true)
+	if flush := o.joins.Swap(nil); flush != nil {
+		return flush.Join(log)
+	}
 	select {
 	case batchCopy := <-o.copies:
-		delay, err := log.SaveWith(batchCopy)
+		delay, err := o.leads.Swap(nil).Lead(log, batchCopy)
 		o.saved <- savedCopy{delay, err}
 		return err
 	default:
 		return log.Save()
 	}
+}
+
+// shareFlush has the sync that takes the next copy along serve a way back too. It returns nil if that cannot be. The caller ends the flush.
+func (b *sideBySide) shareFlush(copyFile disk.File, wayBack *copyOffer) (flush *disk.SharedFlush) {
+	if b.apart == 0 && b.offer.used.Load() && wayBack.used.Load() {
+		flush = disk.NewSharedFlush(copyFile, flushPatience)
+	}
+	b.offer.leads.Store(flush)
+	return flush
 }
 
 // save saves a copy while it calls log, and fails if either does.

@@ -58,6 +58,8 @@ type delivery struct {
 	done    chan error
 	// inCopy says that the batch's copy names the mirror, which so needs no stamp of its own.
 	inCopy bool
+	// flush, unless nil, is that of the authority's sync of the batch.
+	flush *disk.SharedFlush
 }
 
 // wayBack returns what the batch's copy says of the mirror. d may be nil.
@@ -133,7 +135,10 @@ func (s *Store) putDelivery(d *delivery) {
 	defer s.giveBack(mirror)
 	mirror.writing.Lock()
 	defer mirror.writing.Unlock()
+	mirror.offer.joins.Store(d.flush)
 	err := mirror.put(d.batch, d.records)
+	mirror.offer.joins.Store(nil)
+	d.flush.End()
 	if err == nil && !d.inCopy && s.witness.syncing.Load() == mirror {
 		err = spoiling(mirror.Attest())
 	}

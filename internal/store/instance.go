@@ -28,6 +28,8 @@ type instance struct {
 	readsBackFromFiles bool
 	canPreview         bool
 	copier             copier
+	// offer is where each sync of its log finds what to take along or to join (beside.go).
+	offer *copyOffer
 	// pacing applies to the I/O that would be the log's if this were the authority.
 	pacing atomic.Int32
 	synced folder.SyncedFiles
@@ -139,17 +141,18 @@ func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backe
 		}
 		return folder.UncachedFS{FS: disk.Paced(fsys, s.budget, pacing), Synced: &i.synced, SaveLog: saveLog}
 	}
-	offer, logPacing := newCopyOffer(), func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }
+	logPacing := func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }
+	i.offer = newCopyOffer()
 	o := backend.Options{
 		Dir: dir, Instance: p.Instance, Create: !p.Created, ReadOnly: how == readOnly || how == retrying,
-		FS:     view(folder.LogAllowance, logPacing, offer.saveLog),
+		FS:     view(folder.LogAllowance, logPacing, i.offer.saveLog),
 		Bulk:   view(folder.BulkAllowance, func() disk.Pacing { return disk.PaceWrites }, nil),
 		Scarce: func() bool { return s.Space().Pressure > scarcePressure },
 		Logger: s.log.With("backend", p.Backend),
 
 		StoreFormat: func() int { return s.current().Format() },
 	}
-	i.copier = copier{fs: view(folder.LogAllowance, logPacing, nil), paths: copyPathsOf(p, s.options.Dir), authority: p.Instance, beside: sideBySide{offer: offer, patience: mostPatience}}
+	i.copier = copier{fs: view(folder.LogAllowance, logPacing, nil), paths: copyPathsOf(p, s.options.Dir), authority: p.Instance, beside: sideBySide{offer: i.offer, patience: mostPatience}}
 	if err := i.recover(driver, p, o); err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.Backend, dir, err)
 	}

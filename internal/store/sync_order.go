@@ -68,7 +68,11 @@ func (s *Store) syncBatch(authority *instance, batch backend.Batch, order syncOr
 	if order.mirrorAtOnce {
 		toMirror = s.planDelivery(batch, usesCopier)
 	}
-	mirrorFirst := order.mirrorAtOnce && (order.overlap || batch.Sequence%2 == 0) // Without Run they take turns, so that a crash can leave either ahead.
+	mirrorFirst := order.mirrorAtOnce && (order.overlap || batch.Sequence%2 == 0)                                                  // Without Run they take turns, so that a crash can leave either ahead.
+	if r := s.current(); order.overlap && order.proof == byCopy && toMirror.wayBack() != 0 && r.InStep && s.witnessFitsRecord(r) { // so no note is synced first
+		toMirror.flush = authority.copier.beside.shareFlush(authority.copier.files[0], toMirror.to.mirror.offer)
+		defer toMirror.flush.End()
+	}
 	if mirrorFirst {
 		s.deliver(toMirror, order.overlap)
 	}
