@@ -5,7 +5,7 @@ go 1.26.0
 replace github.com/afloat-raft/afloat => ../
 
 require (
-	github.com/afloat-raft/afloat v0.0.0-20270110103707-207c42dfb2c3
+	github.com/afloat-raft/afloat v0.0.0-20270110122837-d2cbbf730069
 	github.com/fxamacker/cbor/v2 v2.10.0
 	github.com/hashicorp/go-hclog v1.6.2
 	github.com/hashicorp/go-msgpack/v2 v2.1.2
