@@ -30,7 +30,7 @@ func TestAGroupWaitsForAStateOnProbationUntilItsOperatorTrustsThat(t *testing.T)
 		if got, err := f.agent(2).Host().Group(1).Read(ctx, nil); err == nil {
 			t.Fatalf("a read gives %v", got)
 		}
-		f.must(f.EndProbation(f.ctx, 1))
+		f.must(f.newClient(ClientOptions{}).EndProbation(f.ctx, 1)) // A command's client has seen no directory yet.
 		f.must(retry(f.ctx, forever, func() error {
 			_, err := f.agent(2).Host().Group(1).Read(f.ctx, nil)
 			return err

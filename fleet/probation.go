@@ -154,10 +154,14 @@ func (a *Agent) isWaived() bool {
 // a group that waits for a state which only this host has. If the host's build is faulty, its wrong states will
 // spread.
 func (c *Client) EndProbation(ctx context.Context, host afloat.HostID) error {
-	r := c.surveyOf(ctx, []afloat.HostID{host}).reports[host]
+	h, err := c.find(ctx, host)
+	if err != nil {
+		return err
+	}
+	r, err := c.reportOf(ctx, h, c.reportTimeout(), "")
 	switch {
-	case r == nil:
-		return fmt.Errorf("host %d does not answer; nothing was changed", host)
+	case err != nil:
+		return fmt.Errorf("host %d does not answer, so nothing was changed: %w", host, err)
 	case !r.OnProbation && r.Replicas.OnProbation == 0:
 		return nil
 	}
