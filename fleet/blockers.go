@@ -54,6 +54,7 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 		for _, group := range s.inTheWay() {
 			note(replicaID{group: group}, fmt.Errorf("no leader: %s; mend that first", groupName(group)))
 		}
+		found = append(found, s.uncheckedReplays(c, r)...)
 	}
 	var commands []OpenCommand
 	if !r.ForgetCommands {

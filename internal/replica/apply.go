@@ -71,6 +71,9 @@ type applyJob struct {
 	cut uint64
 	// replays means that the entries were read back from the store, so that applying them is background work.
 	replays bool
+	// singlyFrom, unless 0, is the index from which entries are applied one at a time, to find the one that fails.
+	// failedAt is then that entry's index: see reopen.go.
+	singlyFrom, failedAt uint64
 
 	captured func(io.Writer) error
 	fault    error
@@ -91,12 +94,16 @@ func (r *replica) feedMachine() {
 		return
 	}
 	j := &r.job
-	if r.applied < r.node.Commit() && !r.putOffApplying() {
+	stops := r.stopsBeforeFailure()
+	if r.applied < r.node.Commit() && (!stops || r.applied+1 < r.failsAt) && !r.putOffApplying() {
 		j.replays = r.loaded != nil
 		j.entries = r.nextEntries()
 	}
 	if r.busy {
 		return
+	}
+	if stops {
+		j.entries = before(j.entries, r.failsAt)
 	}
 	var atMarker bool
 	if j.entries, atMarker = cutAtMarker(j.entries); atMarker && r.holdsMarker(r.applied+uint64(len(j.entries))) {
@@ -120,6 +127,9 @@ func (r *replica) feedMachine() {
 	if len(j.entries) > 0 || len(j.reads) > 0 || j.capture {
 		for _, p := range j.winners {
 			j.outcomes = append(j.outcomes, machine.Outcome{Result: Result{Index: p.entry.Index}})
+		}
+		if r.broken != nil && len(j.winners) == 0 {
+			j.singlyFrom = r.appliedWell + 1
 		}
 		j.replica, j.startedAt = r, r.shard.host.Now
 		r.busy = true
@@ -174,7 +184,9 @@ func (j *applyJob) Run() {
 		j.replica.shard.env.Yield()
 	}
 	m := j.replica.machine
-	if j.fault = m.Open(); j.fault == nil {
+	if j.fault = m.Open(); j.fault == nil && j.singlyFrom != 0 {
+		j.fault = j.applySingly(m)
+	} else if j.fault == nil {
 		j.fault = m.Apply(j.entries, j.outcomes)
 	}
 	if j.answered.CompareAndSwap(false, true) {
@@ -284,6 +296,9 @@ func (j *applyJob) Finish() {
 		r.hashState(j.captured)
 	}
 	fault, upTo := j.fault, r.applied+uint64(len(j.entries))
+	if j.failedAt != 0 {
+		r.appliedWell, r.failsAt = j.failedAt-1, j.failedAt
+	}
 	r.takeBackReads(j, upTo)
 	*j = applyJob{winners: emptied(j.winners), reads: emptied(j.reads), outcomes: emptied(j.outcomes)}
 	r.machineReturned(fault, upTo)

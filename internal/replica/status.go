@@ -127,6 +127,7 @@ func (r *replica) status() Status {
 	}
 	if err := r.stopped(); err != nil {
 		st.Stopped, st.Recovery = err.Error(), r.recoveryPhase()
+		st.StoredBeforeFailure = r.storedBeforeFailure()
 	}
 	if r.noRoomAside != nil {
 		st.Stopped += "; " + r.noRoomAside.Error()

@@ -1,0 +1,44 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A new build runs the log after each replica's stored state again, and is compared with the replicas that serve. A
+// group whose state machine has failed on every voter has no such replica, so nothing would notice if the new build
+// gave other results than clients were given. Its replicas therefore store the state just before the failing entry
+// (internal/replica/reopen.go). Where they have not, only the operator can vouch for the new build.
+
+// uncheckedReplays returns an obstacle for each stopped group whose answered commands a rollout would run again on
+// another build, with nothing to compare the outcome with.
+func (s *survey) uncheckedReplays(c course, r Rollout) (found []obstacle) {
+	if c.action != actionForward || r.NoCompare {
+		return nil
+	}
+	for _, p := range s.guarded() {
+		var unstored []afloat.HostID
+		works := slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool {
+			own, report := s.adrift(id, p.Group), s.reports[id]
+			if own != nil && own.machineFails() && !own.StoredBeforeFailure && !report.runs(c.goal) {
+				unstored = append(unstored, id)
+			}
+			return report != nil && (own == nil || own.Stopped == "" && own.Standing != standingStale)
+		})
+		if !works && len(unstored) > 0 {
+			found = append(found, obstacle{replicaID{group: p.Group}, fmt.Errorf("%s has stopped, and its last state is not stored on %s, "+
+				"so the new build would run commands again that were already answered, and nothing could check it; "+
+				"if it gives the same results as the old build for all that did not fail, add --no-compare", groupName(p.Group), listed("host", unstored))})
+		}
+	}
+	return found
+}
+
+// machineFails reports whether the replica has stopped because of its state machine. Hosts of every version say so only
+// in the text.
+func (r *Replica) machineFails() bool {
+	return strings.HasPrefix(r.Stopped, "the state machine panicked in ") || strings.HasPrefix(r.Stopped, "the state machine failed in ")
+}
