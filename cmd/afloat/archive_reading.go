@@ -99,14 +99,18 @@ func refuseCutFlags(cmd *cobra.Command, location string) error {
 	return nil
 }
 
+// scratchPrefix names the temporary copies of an archive. Dead ones are deleted by that prefix and a number, so it is
+// none that a user would give to an archive.
+const scratchPrefix = "afloat-unfinished-copy-"
+
 // copyOf downloads an archive's restore point into a new temporary folder. The caller must call remove, which is never
 // nil.
 func (r archiveReader) copyOf(ctx context.Context, cut *timeline.Cut) (local *timeline.Copy, scratch string, remove func(), err error) {
-	draft, err := disk.NewDraft(os.TempDir(), "afloat-archive-")
+	draft, err := disk.NewDraft(os.TempDir(), scratchPrefix)
 	if err != nil {
 		return nil, "", func() {}, err
 	}
-	if local, err = timeline.OpenCopy(filepath.Join(draft.Path, "copy")); err != nil {
+	if local, err = timeline.OpenScratchCopy(filepath.Join(draft.Path, "copy")); err != nil {
 		return nil, "", draft.Close, err
 	}
 	return local, draft.Path, func() { _ = local.Close(); draft.Close() }, local.Update(ctx, r.store, r.opener, cut)

@@ -208,7 +208,7 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() { // the rename would replace it, and not write to it
 		return fmt.Errorf("%s is not a regular file, and nothing was written; name one, or use `--out -` and redirect the output", path)
 	}
-	draft, err := disk.NewDraft(filepath.Dir(path), filepath.Base(path)+".partial-")
+	draft, err := disk.NewDraft(filepath.Dir(path), ".unfinished-"+filepath.Base(path)+"-")
 	if err != nil {
 		return err
 	}

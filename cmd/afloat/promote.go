@@ -51,10 +51,12 @@ off, run it again. For a drill, use ` + "`afloat restore`" + `, which fences not
 			return err
 		}
 		p.operator = op
-		if p.local, err = op.takeFolder(ctx, *dir); err != nil {
+		if p.folder, err = op.takeFolder(ctx, *dir); err != nil {
 			return err
 		}
-		defer p.local.Close()
+		defer p.folder.Close()
+		p.local, p.removeScratch = p.folder, func() {}
+		defer func() { p.removeScratch() }()
 		return p.run(ctx)
 	})
 }
@@ -63,8 +65,11 @@ off, run it again. For a drill, use ` + "`afloat restore`" + `, which fences not
 type promotion struct {
 	operator
 	archiveReader
-	local        *timeline.Copy
-	yes, noFence bool
+	// folder is the standby's. local has the cut that is promoted: it is folder, unless that has a later cut, which is
+	// then kept.
+	folder, local *timeline.Copy
+	removeScratch func()
+	yes, noFence  bool
 	// number is the number of the restore point (cut) to put into service, or 0 for the archive's last one.
 	number uint64
 }
@@ -98,7 +103,7 @@ func (p *promotion) run(ctx context.Context) error {
 	} else if saved, err = p.fence(ctx); err != nil {
 		return fmt.Errorf("%w\nNo host was changed", err)
 	}
-	if err := p.local.MarkPromoted(); err != nil {
+	if err := p.folder.MarkPromoted(); err != nil {
 		return err
 	}
 	return p.conclude(p.Restore(ctx, saved, p.printCopying("restored")), outcome)
@@ -158,13 +163,13 @@ func (p *promotion) catchUp(ctx context.Context) error {
 		return nil
 	}
 	cut, err := p.wantedCut(ctx)
-	if err == nil && had != nil && had.ClusterID != cut.ClusterID { // The folder may be the last copy of its cluster.
-		return fmt.Errorf("the standby's folder is of cluster %q (%s), and %s is the archive of cluster %q (%s); correct --from, or name an empty folder",
-			had.Cluster, had.ClusterID, p.store, cut.Cluster, cut.ClusterID)
-	} else if err == nil {
+	if err == nil {
 		err = p.local.Update(ctx, p.store, p.opener, cut)
 	}
-	if err == nil || had == nil || ctx.Err() != nil || errors.Is(err, archive.ErrNeedsKey) {
+	if errors.Is(err, timeline.ErrOlderCut) && p.local == p.folder {
+		p.local, _, p.removeScratch, err = p.copyOf(ctx, cut)
+	}
+	if err == nil || had == nil || ctx.Err() != nil || errors.Is(err, archive.ErrNeedsKey) || errors.Is(err, timeline.ErrOtherCluster) {
 		return err
 	}
 	return fmt.Errorf("%w\nThe standby's folder has %s. To take that and give up any later writes, pass --cut %d, or --no-fence if the archive is out of reach", err, withAge(had), had.Number)

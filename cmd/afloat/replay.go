@@ -105,7 +105,7 @@ func decryptBackup(path string, key func() (archive.Opener, error)) (_ string, r
 	if err != nil {
 		return "", func() {}, err
 	}
-	draft, err := disk.NewDraft(os.TempDir(), "afloat-archive-")
+	draft, err := disk.NewDraft(os.TempDir(), scratchPrefix)
 	if err != nil {
 		return "", func() {}, err
 	}

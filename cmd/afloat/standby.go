@@ -54,7 +54,7 @@ host, and ends when ` + "`afloat promote`" + ` has fenced the archive or taken t
 				return nil
 			case errors.Is(err, errAskedFor), errors.Is(err, disk.ErrLocked) && s.opened: // If the promotion is refused, the standby goes on.
 				sleepFor(ctx, standbyPoll)
-			case s.printed.IsZero() && !errors.Is(err, timeline.ErrEmpty): // It has never worked, so a flag may be wrong.
+			case errors.Is(err, timeline.ErrOtherCluster), s.printed.IsZero() && !errors.Is(err, timeline.ErrEmpty): // A flag may be wrong.
 				return err
 			default:
 				cmd.PrintErrln(time.Now().Format(time.TimeOnly), "the standby is held up:", err)

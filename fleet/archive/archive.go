@@ -17,7 +17,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -138,13 +140,17 @@ func idOf(manifest []byte) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// backupName matches the whole name that [Draft.Finish] gives a backup, and so no copy that an operator has named.
+var backupName = regexp.MustCompile(`^backup-(\d{6,18})-\d{8}T\d{6}Z$`)
+
 // lastIn returns the name and number of a folder's last backup, or "" and 0. Backups are ordered by their numbers, since a clock may be wrong.
 func lastIn(folder string) (name string, number int, err error) {
 	entries, err := os.ReadDir(folder)
 	for _, e := range entries {
-		var n int
-		if _, err := fmt.Sscanf(e.Name(), "backup-%d-", &n); err == nil && n > number {
-			name, number = e.Name(), n
+		if match := backupName.FindStringSubmatch(e.Name()); match != nil {
+			if n, _ := strconv.Atoi(match[1]); n > number {
+				name, number = e.Name(), n
+			}
 		}
 	}
 	return name, number, err

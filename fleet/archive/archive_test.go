@@ -90,3 +90,20 @@ func TestOnlyFinishedBackupsCountAndTheClockDoesNotOrderThem(t *testing.T) {
 		t.Error("a backup can be written into another")
 	}
 }
+
+func TestAFolderThatAnOperatorHasNamedIsNeitherTheLastBackupNorDeleted(t *testing.T) {
+	folder := t.TempDir()
+	theirs := []string{"backup-2026-12-31", "backup-000009-20261231T000000Z.kept", draftPrefix + "notes"}
+	for _, name := range theirs {
+		check(t, os.Mkdir(filepath.Join(folder, name), 0o700))
+	}
+	saved, err := finish(draftOf(t, folder, "state", time.Unix(0, 0)))
+	check(t, err)
+	if last, err := Open(folder); err != nil || last.ID != saved.ID || filepath.Base(last.Path) != "backup-000001-19700101T000000Z" {
+		t.Errorf("the last backup is %+v (%v)", last, err)
+	}
+	for _, name := range theirs {
+		_, err := os.Stat(filepath.Join(folder, name))
+		check(t, err)
+	}
+}

@@ -7,8 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/afloat-raft/afloat"
@@ -16,6 +16,8 @@ import (
 )
 
 const draftPrefix = ".unfinished-backup-"
+
+var draftName = regexp.MustCompile(`^` + regexp.QuoteMeta(draftPrefix) + `\d+$`)
 
 // Draft is a backup that is being written. WriteGroup may be called for several groups at once.
 type Draft struct {
@@ -55,7 +57,7 @@ func Begin(folder string, cluster afloat.ClusterID) (*Draft, error) {
 	}
 	d := &Draft{folder: folder, work: work}
 	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), draftPrefix) && e.Name() != filepath.Base(work.Path) {
+		if draftName.MatchString(e.Name()) && e.Name() != filepath.Base(work.Path) {
 			d.earlier = append(d.earlier, filepath.Join(folder, e.Name()))
 		}
 	}

@@ -93,7 +93,10 @@ func (c *Copy) withPaths(f *Files) Files {
 // that follows an archive therefore never has much left to apply, and writes at most a few times the log's size.
 func (c *Copy) Shorten(ctx context.Context, apply Applier) error {
 	const leastBytes = 256 << 10
-	return c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > max(f.Saved.Bytes/4, leastBytes) })
+	if err := c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > max(f.Saved.Bytes/4, leastBytes) }); err != nil || len(c.unsynced) == 0 {
+		return err
+	}
+	return c.save()
 }
 
 // TryApplier tests the applier on the smallest group: it applies the group's log, if there is any, and writes a new
@@ -108,6 +111,8 @@ func (c *Copy) TryApplier(ctx context.Context, apply Applier) error {
 	return c.apply(ctx, apply, func(f *Files) bool { return f == smallest })
 }
 
+// apply applies the logs of the chosen groups. It does not save the result, so a promotion that is then refused leaves
+// the folder as it was.
 func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) bool) error {
 	var jobs []Job
 	var outs []string
@@ -133,8 +138,9 @@ func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) boo
 			return fmt.Errorf("the log has brought group %d to entry %d, and %s has entry %d", g.Group, saved.Index, c.Cut, g.Index)
 		}
 		c.Groups[saved.Group] = &Files{Saved: saved, State: outs[i], Log: c.newName()}
+		c.unsynced[outs[i]] = true
 	}
-	return c.save()
+	return os.RemoveAll(scratch)
 }
 
 // Backup applies all remaining log entries, and returns the restore point that the copy holds as a backup that can be

@@ -40,7 +40,7 @@ func lastNumber(ctx context.Context, store Store, known *Cut) (uint64, error) {
 		return 0, fmt.Errorf("list the archive in %s: %w", store, err)
 	}
 	for _, name := range slices.Backward(names) {
-		if number, ok := numberIn(name); ok && name == cutName(number) {
+		if number, ok := numberIn(name); ok {
 			return number, nil
 		}
 	}
@@ -63,7 +63,7 @@ func Newest(ctx context.Context, store Store, known *Cut) (*Cut, error) {
 	if err == nil {
 		last, err = last.before(ctx, store, time.Time{})
 	}
-	if err == nil && known != nil && known.ClusterID == last.ClusterID && known.Time.After(last.Time) {
+	if err == nil && known != nil && known.ClusterID == last.ClusterID && known.isLaterThan(last) {
 		return nil, damage(store, cutName(known.Number), fs.ErrNotExist)
 	}
 	return last, err

@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -111,9 +113,16 @@ func (o Object) name() string { return fmt.Sprintf("%s/%012d-%.32s", dataFolder,
 
 func cutName(number uint64) string { return fmt.Sprintf("%s/%012d", cutsFolder, number) }
 
-// numberIn returns the number at the start of an object's file name. ok is false for a file that is not an object.
+// ownName matches the whole name of a cut, of a data object, and of a file that [Folder.Create] has left unfinished.
+var ownName = regexp.MustCompile(`^(?:cuts/(\d{12})|data/(\d{12})(?:-[0-9a-f]{32}|(?:-[0-9a-f]{32})?\.unfinished-\d+))$`)
+
+// numberIn returns the number in an object's name. ok is false for any name that an archiver does not write.
 func numberIn(name string) (number uint64, ok bool) {
-	_, err := fmt.Sscanf(name[len(cutsFolder)+1:], "%12d", &number) // Both folders' names have the same length.
+	match := ownName.FindStringSubmatch(name)
+	if match == nil {
+		return 0, false
+	}
+	number, err := strconv.ParseUint(match[1]+match[2], 10, 64)
 	return number, err == nil
 }
 
@@ -139,6 +148,19 @@ func (c *Cut) needsAfter() uint64 {
 		after = min(after, cmp.Or(c.Groups[i].Since, c.Groups[i].Began))
 	}
 	return after
+}
+
+// isLaterThan reports whether c was taken after other, a cut of the same cluster. Two of three signs must say so, since
+// each can mislead: numbers begin again in a new location, a clock can be wrong, and logs go back with restored disks.
+func (c *Cut) isLaterThan(other *Cut) bool {
+	byNumber, byClock := c.Number > other.Number, c.Time.After(other.Time)
+	if byNumber == byClock {
+		return byNumber
+	}
+	return slices.ContainsFunc(c.Groups, func(g Group) bool {
+		o := other.Find(g.Group)
+		return o != nil && cmp.Or(cmp.Compare(g.Incarnation.Epoch(), o.Incarnation.Epoch()), cmp.Compare(g.Index, o.Index)) > 0
+	})
 }
 
 func (c *Cut) String() string {
