@@ -54,8 +54,8 @@ type archiver struct {
 	ArchiveOptions
 	store timeline.Store
 	keys  []string
-	// last is the archive's last restore point as far as the archiver knows, or nil. inDoubt means that there may be a
-	// later one.
+	// last is the archive's last restore point as far as the archiver knows, or nil. inDoubt means that the last
+	// attempt has failed, so that there may be a later one, such as a fence.
 	last    atomic.Pointer[timeline.Cut]
 	inDoubt bool
 	// restorable is the time of the last restore point that is usable, or the archiver's start time if it has stored
@@ -85,11 +85,6 @@ func (c *Client) Archive(ctx context.Context, store timeline.Store, o ArchiveOpt
 	if o.Every, o.Keep = cmp.Or(o.Every, DefaultCutEvery), cmp.Or(o.Keep, DefaultArchiveKeep); o.Every < 0 || o.Every > time.Minute || o.Keep < 0 {
 		return fmt.Errorf("%w: cuts must be at most a minute apart, and be kept for some time", ErrRefused)
 	}
-	a := &archiver{Client: c, ArchiveOptions: o, restorable: time.Now(), pauseLimit: leastPauseLimit, batchEnded: make(chan struct{}, 1)}
-	a.store = patientStore{store, c.patience, a.trouble}
-	if o.EncryptTo != nil {
-		a.keys = o.EncryptTo.Keys()
-	}
 	if err := timeline.CheckExclusive(ctx, store); err != nil {
 		return err
 	}
@@ -97,12 +92,45 @@ func (c *Client) Archive(ctx context.Context, store timeline.Store, o ArchiveOpt
 	if err != nil {
 		return err
 	}
-	a.last.Store(last)
+	for restorable := time.Now(); ; {
+		a := &archiver{Client: c, ArchiveOptions: o, restorable: restorable, pauseLimit: leastPauseLimit, batchEnded: make(chan struct{}, 1)}
+		a.store = patientStore{store, c.patience, a.trouble}
+		if err := a.run(ctx, last); !errors.Is(err, timeline.ErrLeftBehind) {
+			return err
+		}
+		if last, err = a.findHead(ctx); err != nil {
+			return err
+		}
+		restorable = a.restorable
+	}
+}
+
+// run extends the chain that ends with last. If the archive turns out to have another, the error matches
+// [timeline.ErrLeftBehind], and neither this archiver's snapshots nor its choice of what to prune may be used.
+func (a *archiver) run(ctx context.Context, last *timeline.Cut) error {
+	if a.last.Store(last); a.EncryptTo != nil {
+		a.keys = a.EncryptTo.Keys()
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer a.working.Wait()
 	defer stop()
 	a.working.Go(func() { a.keepPruning(ctx) })
 	return a.keepCutting(ctx)
+}
+
+// findHead waits until it can read the last cut of the chain that the archive now has.
+func (a *archiver) findHead(ctx context.Context) (*timeline.Cut, error) {
+	for ; ctx.Err() == nil; _ = sleep(ctx, a.Every) {
+		switch last, err := timeline.Last(ctx, a.store); {
+		case err != nil:
+			a.trouble(fmt.Errorf("no cut was stored: %w", err))
+		case last != nil && len(last.Keys) > 0 && len(a.keys) == 0:
+			return nil, fmt.Errorf("%s now has an encrypted archive, and this archiver has no key to encrypt to", a.store)
+		default:
+			return last, nil
+		}
+	}
+	return nil, context.Cause(ctx)
 }
 
 func (a *archiver) keepCutting(ctx context.Context) error {
@@ -115,7 +143,11 @@ func (a *archiver) keepCutting(ctx context.Context) error {
 			return context.Cause(ctx)
 		case errors.Is(err, timeline.ErrFenced), errors.Is(err, errOtherArchive):
 			return err
+		case errors.Is(err, timeline.ErrLeftBehind):
+			a.trouble(fmt.Errorf("%w, so the archiver goes on from the archive's own last cut", err))
+			return err
 		case err != nil:
+			a.inDoubt = true
 			a.trouble(fmt.Errorf("no cut was stored: %w", err))
 			wait, failures = min(a.Every, 250*time.Millisecond<<min(failures, 3)), failures+1
 		default:
@@ -138,20 +170,18 @@ func (a *archiver) trouble(err error) {
 
 var errOtherArchive = errors.New("choose another place for this cluster's archive")
 
-// catchUp reads any restore points that were stored after a.last: those of another archiver, or one that this archiver
+// catchUp moves a.last to the archive's last restore point, which may be another archiver's, or one that this archiver
 // stored without getting the reply.
 func (a *archiver) catchUp(ctx context.Context) error {
-	for a.inDoubt {
-		next := uint64(1)
-		if last := a.last.Load(); last != nil {
-			next = last.Number + 1
-		}
-		c, err := timeline.ReadCut(ctx, a.store, next)
-		if a.inDoubt = !errors.Is(err, fs.ErrNotExist); err == nil {
-			a.last.Store(c)
-		} else if a.inDoubt {
+	if a.inDoubt {
+		head, err := timeline.Head(ctx, a.store, a.last.Load())
+		if err != nil {
 			return err
 		}
+		if a.last.Swap(head) == nil && head != nil {
+			return timeline.ErrLeftBehind
+		}
+		a.inDoubt = false
 	}
 	if last := a.last.Load(); last != nil && last.Fence {
 		return fmt.Errorf("%s: %w. If this fleet still serves clients, stop it", a.store, timeline.ErrFenced)

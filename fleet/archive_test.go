@@ -29,6 +29,7 @@ type archiving struct {
 	last  atomic.Pointer[timeline.Cut]
 	// trouble is the last that the archiver has told of.
 	trouble atomic.Pointer[error]
+	ended   atomic.Bool
 }
 
 func (f *testFleet) newArchive() timeline.Store {
@@ -45,6 +46,7 @@ func (f *testFleet) archiveTo(store timeline.Store, keep time.Duration, amend ..
 		change(client)
 	}
 	f.supervised.Go(func() {
+		defer a.ended.Store(true)
 		ended <- client.Archive(ctx, store, ArchiveOptions{
 			Every: 100 * time.Millisecond, Keep: keep, OnCut: func(c ArchivedCut) { a.last.Store(c.Cut) }, OnTrouble: func(err error) { a.trouble.Store(&err) },
 		})

@@ -20,13 +20,7 @@ const readsAtOnce = 8
 
 // Last returns an archive's last restore point (cut), or nil if it has none. If the archive was closed by a standby's
 // promotion, that is the closing record: see [Fence].
-func Last(ctx context.Context, store Store) (*Cut, error) {
-	number, err := lastNumber(ctx, store, nil)
-	if err != nil || number == 0 {
-		return nil, err
-	}
-	return ReadCut(ctx, store, number)
-}
+func Last(ctx context.Context, store Store) (*Cut, error) { return Head(ctx, store, nil) }
 
 // lastNumber returns the number of an archive's last cut (restore point), or 0 if it has none. If known is not nil, it
 // first lists only the cuts from known on, since listing a week's cuts takes over a hundred requests.
@@ -169,35 +163,6 @@ func readAhead[T any](ctx context.Context, n int, read func(context.Context, int
 	return all.Wait()
 }
 
-// Fence ends the archive to which known belongs, so that no archiver can add another cut (restore point). It is
-// idempotent, and works even if the last cut is damaged. Call [Newest] afterwards, to find any cut that was added
-// before the fence.
-func Fence(ctx context.Context, store Store, known *Cut) error {
-	for {
-		number, err := lastNumber(ctx, store, known)
-		if err != nil {
-			return err
-		} else if number == 0 {
-			return fmt.Errorf("%w in %s", ErrEmpty, store)
-		}
-		last, err := ReadCut(ctx, store, number)
-		switch {
-		case errors.Is(err, ErrDamaged):
-			last = &Cut{Number: number, Oldest: known.Oldest, Time: known.Time}
-		case err != nil:
-			return err
-		case last.ClusterID != known.ClusterID:
-			return fmt.Errorf("%s has the archive of cluster %s, and %s is of cluster %s", store, last.ClusterID, known, known.ClusterID)
-		case last.Fence:
-			return nil
-		}
-		err = Append(ctx, store, last, &Cut{Fence: true, Time: time.Now().UTC(), Cluster: known.Cluster, ClusterID: known.ClusterID})
-		if !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-}
-
 // CheckExclusive fails unless the store refuses to create the same object twice. Fencing, and safety against concurrent
 // archivers, depend on that, and some S3 servers ignore conditional writes.
 func CheckExclusive(ctx context.Context, store Store) error {
@@ -236,8 +201,8 @@ func Floor(ctx context.Context, store Store, last *Cut, keep time.Duration, leas
 	return floor.Number, nil
 }
 
-// Prune deletes every cut (restore point) and object that is not needed to restore the cuts from last.Oldest on. last
-// must already be stored.
+// Prune deletes every cut (restore point) and object that is not needed to restore the cuts from last.Oldest on. It
+// deletes nothing unless the archive has last.
 func Prune(ctx context.Context, store Store, last *Cut) error {
 	oldest, err := ReadCut(ctx, store, last.Oldest)
 	if err != nil {
@@ -246,6 +211,9 @@ func Prune(ctx context.Context, store Store, last *Cut) error {
 	needsAfter := oldest.needsAfter()
 	for _, folder := range []string{cutsFolder, dataFolder} {
 		names, err := store.List(ctx, folder, "")
+		if err == nil {
+			err = Confirm(ctx, store, last)
+		}
 		if err == nil {
 			err = store.Delete(ctx, slices.DeleteFunc(names, func(name string) bool {
 				number, ok := numberIn(name)

@@ -183,28 +183,6 @@ func hashOf(data []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// Append stores c as the successor of last, which is nil in an empty archive, and sets the fields that chain the two.
-// If last already has a successor, the error matches [fs.ErrExist].
-func Append(ctx context.Context, store Store, last, c *Cut) error {
-	c.Format, c.Number, c.Oldest = format, 1, max(c.Oldest, 1)
-	if last != nil {
-		c.Number, c.Previous, c.Oldest = last.Number+1, last.Hash, max(c.Oldest, last.Oldest)
-		if len(c.Behind) > 0 {
-			c.LastInStep = cmp.Or(last.LastInStep, last.Number)
-		}
-		if !c.Time.After(last.Time) {
-			c.Time = last.Time.Add(time.Nanosecond)
-		}
-	}
-	text, err := json.Marshal(c)
-	if err != nil {
-		return err
-	}
-	data := compress(text)
-	c.Hash = hashOf(data)
-	return store.Create(ctx, cutName(c.Number), data)
-}
-
 // ReadCut reads a cut (restore point). If the cut is missing, the error matches both [ErrDamaged] and [fs.ErrNotExist].
 func ReadCut(ctx context.Context, store Store, number uint64) (*Cut, error) {
 	data, err := readObject(ctx, store, cutName(number))

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/fleet/archive"
@@ -85,12 +86,18 @@ func (f Folder) Read(_ context.Context, name string) ([]byte, error) {
 
 // List implements [Store].
 func (f Folder) List(_ context.Context, folder, after string) (names []string, err error) {
-	entries, err := os.ReadDir(f.path(folder))
-	for _, e := range entries {
-		if name := folder + "/" + e.Name(); name > after {
+	dir, err := os.Open(f.path(folder))
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	all, err := dir.Readdirnames(0) // The archiver lists a week's cuts after each new one, so only the few that it wants are sorted.
+	for _, name := range all {
+		if name = folder + "/" + name; name > after {
 			names = append(names, name)
 		}
 	}
+	slices.Sort(names)
 	return names, err
 }
 
