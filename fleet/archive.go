@@ -108,6 +108,9 @@ func (c *Client) Archive(ctx context.Context, store timeline.Store, o ArchiveOpt
 // run extends the chain that ends with last. If the archive turns out to have another, the error matches
 // [timeline.ErrLeftBehind], and neither this archiver's snapshots nor its choice of what to prune may be used.
 func (a *archiver) run(ctx context.Context, last *timeline.Cut) error {
+	if last != nil {
+		_ = timeline.Trace(ctx, a.store, nil, last) // Without it, no program counts until the snapshots are renewed.
+	}
 	if a.last.Store(last); a.EncryptTo != nil {
 		a.keys = a.EncryptTo.Keys()
 	}

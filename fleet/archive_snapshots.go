@@ -34,15 +34,16 @@ type snapshotBatch struct {
 }
 
 // beginSnapshots starts any batch that is due. All snapshots are renewed once the log after them is as large as they
-// are, they are old enough to be pruned, or the encryption keys have changed. A group with no snapshot gets one at
-// once.
+// are, they are old enough to be pruned, or the encryption keys or the fleet's programs have changed. A group with no
+// snapshot gets one at once.
 func (a *archiver) beginSnapshots(ctx context.Context) {
 	last := a.last.Load()
 	if len(last.Behind) > 0 { // A batch would copy the other groups, fail at these, and begin again.
 		return
 	}
 	r := last.Renewal
-	if a.renewing == nil && (r.Backlog >= max(r.Bytes, leastBacklogBytes) || last.Time.Sub(r.Time) >= a.Keep || !slices.Equal(r.Keys, a.keys)) {
+	due := r.Backlog >= max(r.Bytes, leastBacklogBytes) || last.Time.Sub(r.Time).Abs() >= a.Keep || !slices.Equal(r.Keys, a.keys) || last.AwaitsSnapshots()
+	if a.renewing == nil && due {
 		a.renewing = a.beginBatch(ctx, last, timeline.Renewal{Time: last.Time, Keys: a.keys}, func(*timeline.Group) bool { return true })
 	}
 	renewing := a.renewing

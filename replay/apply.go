@@ -31,6 +31,11 @@ import (
 // call [Main] or [Serve]. Its messages go to stderr.
 func Program(path string, stderr io.Writer) timeline.Applier {
 	return func(ctx context.Context, scratch string, jobs []timeline.Job) ([]afloat.GroupBackup, error) {
+		for i := range jobs {
+			if jobs[i].Refusal != nil { // The program is not told of it.
+				return nil, jobs[i].Refusal
+			}
+		}
 		results := make([]afloat.GroupBackup, len(jobs))
 		var taken atomic.Int64
 		all, ctx := errgroup.WithContext(ctx)
@@ -73,13 +78,15 @@ func Kinds(kinds ...statemachine.Kind) timeline.Applier {
 }
 
 func (s *server) apply(job *timeline.Job) (saved afloat.GroupBackup, err error) {
-	saved = job.Saved
+	if saved = job.Saved; job.Refusal != nil {
+		return saved, job.Refusal
+	}
 	kind := s.kind(saved.Kind)
 	if kind == nil {
 		return saved, fmt.Errorf("it has no state machine of kind %q; name the program that the fleet's hosts run", saved.Kind)
 	}
 	if own := (afloat.Release{}).Identity(); len(job.Programs) > 0 && !slices.Contains(job.Programs, own) {
-		return saved, fmt.Errorf("it is %s, and the fleet ran %s; another build might compute another state, so name one of those, or pass --any-program",
+		return saved, fmt.Errorf("it is %s, and for all of this log the fleet ran %s; another build might compute another state, so name one of those, or pass --any-program",
 			own, strings.Join(job.Programs, " and "))
 	}
 	m, err := fork.Open(kind, saved.Group)

@@ -142,8 +142,10 @@ func (d *archiveDiary) cut(c fleet.ArchivedCut) {
 	state := "can be restored"
 	if len(c.Behind) > 0 {
 		state = fmt.Sprintf("is of no one instant: it lacks the newest log of %d groups that have no quorum, such as group %d", len(c.Behind), c.Behind[0])
-	} else if !c.Restorable() {
+	} else if !c.HasSnapshots() {
 		state = "cannot be restored, since some snapshots are not finished"
+	} else if !c.Restorable() {
+		state = "cannot be restored, since the snapshots for the new build are not finished"
 	} else if len(c.Snapshots) > 0 {
 		state = "can be restored, and has new snapshots"
 	}
@@ -186,6 +188,12 @@ the last cut as a restore would.`,
 		}
 		cmd.Printf("The archive of cluster %q (%s) in %s is whole: %s in %d objects.\n", s.Last.Cluster, s.Last.ClusterID, store, humanize.IBytes(uint64(s.Bytes)), s.Objects)
 		cmd.Printf("It can restore %d cuts, at most %v apart, from %s to %s.\n", s.Cuts, s.LongestGap.Round(time.Millisecond), s.First, s.Last)
+		if programs := s.Last.Restorers(); len(programs) > 0 {
+			cmd.Printf("The last of those needs the program %s.\n", strings.Join(programs, " or "))
+		}
+		if c := s.Unserved; c != nil {
+			cmd.Printf("Later cuts, up to %s, have log from before their build served. They need --cut and --any-program, and may then restore wrongly.\n", c)
+		}
 		if c := s.Uneven; c != nil {
 			cmd.Printf("It has later log up to %s, except that of %d groups without a quorum, such as group %d. See `afloat restore --inconsistent`.\n", c, len(c.Behind), c.Behind[0])
 		}

@@ -31,7 +31,7 @@ func readerFlags(cmd *cobra.Command, key func() (archive.Opener, error)) func(lo
 	program := cmd.Flags().String("program", "", "the `program` that the fleet's hosts run, which applies an archive's log (default: this one)")
 	// --any-program helps if the fleet's build is lost, or has a bug that a later build fixes. It is off by default
 	// because the restored state is whatever the program computes. See journal/design/continuous-archive.md.
-	anyProgram := cmd.Flags().Bool("any-program", false, "let --program be a build that the fleet did not run at the cut")
+	anyProgram := cmd.Flags().Bool("any-program", false, "let --program be a build that did not serve for all of the log that it applies")
 	return func(location string) (archiveReader, error) {
 		store, storeErr := openStore(location)
 		opener, keyErr := key()

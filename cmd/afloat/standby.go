@@ -54,7 +54,7 @@ host, and ends when ` + "`afloat promote`" + ` has fenced the archive or taken t
 				return nil
 			case errors.Is(err, errAskedFor), errors.Is(err, disk.ErrLocked) && s.opened: // If the promotion is refused, the standby goes on.
 				sleepFor(ctx, standbyPoll)
-			case errors.Is(err, timeline.ErrOtherCluster), s.printed.IsZero() && !errors.Is(err, timeline.ErrEmpty): // A flag may be wrong.
+			case errors.Is(err, timeline.ErrOtherCluster), s.printed.IsZero() && !errors.Is(err, timeline.ErrEmpty) && !errors.Is(err, errTooEarly): // A flag may be wrong.
 				return err
 			default:
 				cmd.PrintErrln(time.Now().Format(time.TimeOnly), "the standby is held up:", err)
@@ -109,7 +109,7 @@ func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 			return err
 		}
 		if s.printed.IsZero() { // At the start, test that the program can apply the log.
-			err = local.TryApplier(ctx, s.apply)
+			err = s.tryProgram(ctx, local)
 		}
 		if err == nil {
 			err = local.Shorten(ctx, s.apply)
@@ -121,6 +121,19 @@ func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 			s.printed = time.Now()
 			s.cmd.Printf("%s the standby has %s\n", s.printed.Format(time.TimeOnly), withAge(cut))
 		}
+	}
+	return err
+}
+
+var errTooEarly = errors.New("the archive does not yet have the snapshots that follow the last rollout")
+
+func (s *standby) tryProgram(ctx context.Context, local *timeline.Copy) error {
+	err := local.TryApplier(ctx, s.apply)
+	if err == nil {
+		return nil
+	}
+	if head, _ := timeline.Head(ctx, s.store, local.Cut); head != nil && !head.Fence && (head.AwaitsSnapshots() || head.ProgramsSince > local.Cut.Number || local.Cut.AwaitsSnapshots()) {
+		return fmt.Errorf("%w: %w", errTooEarly, err)
 	}
 	return err
 }

@@ -23,21 +23,23 @@ import (
 type Job struct {
 	Files
 	Out string `json:"out"`
-	// Programs, unless it is empty, lists the only programs that may run the job: those that the fleet was running. See
-	// [Cut.Programs].
+	// Programs, unless it is empty, lists the only programs that may run the job: those that served while its log was
+	// written.
 	Programs []string `json:"programs,omitempty"`
+	// Refusal, unless it is nil, says why no program may run the job. An [Applier] must then fail with it.
+	Refusal error `json:"-"`
 }
 
 // Applier runs jobs, and describes the snapshot that each has written. scratch is an empty folder that it may use.
 // Package replay provides one.
 type Applier func(ctx context.Context, scratch string, jobs []Job) ([]afloat.GroupBackup, error)
 
-// WithAnyProgram returns an applier that ignores [Job.Programs], so that a program which the fleet has never run may
-// apply the log.
+// WithAnyProgram returns an applier that ignores [Job.Programs] and [Job.Refusal], so that a program may apply log for
+// which it did not serve.
 func (apply Applier) WithAnyProgram() Applier {
 	return func(ctx context.Context, scratch string, jobs []Job) ([]afloat.GroupBackup, error) {
 		for i := range jobs {
-			jobs[i].Programs = nil
+			jobs[i].Programs, jobs[i].Refusal = nil, nil
 		}
 		return apply(ctx, scratch, jobs)
 	}
@@ -119,7 +121,9 @@ func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) boo
 	for _, group := range slices.Sorted(maps.Keys(c.Groups)) {
 		if f := c.Groups[group]; chosen(f) {
 			outs = append(outs, c.newName())
-			jobs = append(jobs, Job{c.withPaths(f), c.path(outs[len(outs)-1]), c.Cut.Programs})
+			job := Job{Files: c.withPaths(f), Out: c.path(outs[len(outs)-1])}
+			job.Programs, job.Refusal = c.programsFor(f)
+			jobs = append(jobs, job)
 		}
 	}
 	if len(jobs) == 0 {
@@ -137,7 +141,7 @@ func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) boo
 		if g := c.Cut.Find(jobs[i].Saved.Group); saved.Group != g.Group || saved.Index != g.Index || saved.Term != g.Term {
 			return fmt.Errorf("the log has brought group %d to entry %d, and %s has entry %d", g.Group, saved.Index, c.Cut, g.Index)
 		}
-		c.Groups[saved.Group] = &Files{Saved: saved, State: outs[i], Log: c.newName()}
+		c.Groups[saved.Group] = &Files{Saved: saved, State: outs[i], Log: c.newName(), Since: jobs[i].Since}
 		c.unsynced[outs[i]] = true
 	}
 	return os.RemoveAll(scratch)

@@ -19,6 +19,8 @@ type Summary struct {
 	// Uneven, unless it is nil, is the last restore point after Last in which some groups had no quorum: see
 	// [Cut.Behind].
 	Uneven *Cut
+	// Unserved, unless it is nil, is the last restore point after Last that lacks only a program: see [ErrNoProgram].
+	Unserved *Cut
 	// LongestGap is the longest time between two consecutive usable restore points.
 	LongestGap time.Duration
 	Objects    int
@@ -48,18 +50,25 @@ func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, er
 	}
 	needsAfter := oldest.needsAfter()
 	var parts []part
+	var previous *Cut
 	_, err = walk(ctx, store, needsAfter-1, "", last.Number, func(c *Cut) error {
+		c.traceFrom(previous)
+		previous = c
 		for _, p := range partsOf(c, slices.Concat(c.Snapshots, c.Log)) {
 			if p.After >= needsAfter {
 				parts = append(parts, p)
 				s.countObject(p)
 			}
 		}
-		if c.Number >= oldest.Number && c.Restorable() {
-			s.countCut(c)
-			s.Uneven = nil
-		} else if len(c.Behind) > 0 {
+		switch {
+		case c.Number < oldest.Number || !c.HasSnapshots():
+		case len(c.Behind) > 0:
 			s.Uneven = c
+		case !c.hasRestorer():
+			s.Uneven, s.Unserved = nil, c
+		default:
+			s.countCut(c)
+			s.Uneven, s.Unserved = nil, nil
 		}
 		return nil
 	})
@@ -68,6 +77,8 @@ func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, er
 	}
 	if s.Fenced = last.Fence; err != nil {
 		return s, err
+	} else if s.Last == nil && s.Unserved != nil {
+		return s, fmt.Errorf("%w in %s, except with --any-program: for %s, %w", ErrEmpty, store, s.Unserved, ErrNoProgram)
 	} else if s.Last == nil {
 		return s, fmt.Errorf("%w in %s, since its first snapshots were not finished", ErrEmpty, store)
 	}
@@ -97,7 +108,8 @@ func (s *Summary) countCut(c *Cut) {
 // nowhere is a sink that keeps nothing.
 type nowhere struct{}
 
-func (nowhere) beginSnapshot(afloat.GroupID)               {}
+func (nowhere) beginSnapshot(afloat.GroupID, uint64)       {}
+func (nowhere) goesOnWith(*Cut, *Group) bool               { return false }
 func (nowhere) addToSnapshot(afloat.GroupID, []byte) error { return nil }
 func (nowhere) endSnapshot(afloat.GroupBackup)             {}
 func (nowhere) addEntries(afloat.GroupID, []byte) error    { return nil }

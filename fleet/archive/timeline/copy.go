@@ -59,6 +59,9 @@ type Files struct {
 	Log      string `json:"log"`
 	LogBytes int64  `json:"log_bytes"`
 	LogCRC   uint32 `json:"log_crc"`
+	// Since is the [Group.Since] of the archive's snapshot from which State was computed, or 0 in a folder of version
+	// 0.1.0.
+	Since uint64 `json:"since,omitempty"`
 }
 
 // ForgetIfDamaged reads all of the copy. If a file cannot be read or has changed, it
@@ -95,8 +98,11 @@ func (c *Copy) Update(ctx context.Context, store Store, opener archive.Opener, t
 			c.dir, held.Cluster, held.ClusterID, store, target.Cluster, target.ClusterID, ErrOtherCluster)
 	case held.isLaterThan(target):
 		return fmt.Errorf("%s has %s, and %s in %s is earlier: %w", c.dir, held, target, store, ErrOlderCut)
-	case c.Cut != nil && c.Cut.Hash == target.Hash:
+	case c.Cut != nil && c.Cut.Hash == target.Hash && c.Cut.ProgramsSince != 0:
 		return nil
+	}
+	if err := Trace(ctx, store, c.Cut, target); err != nil {
+		return err
 	}
 	err := errStaleCopy
 	if c.Cut != nil && c.Cut.Number < target.Number && c.Cut.Number >= target.needsAfter() {
@@ -150,8 +156,15 @@ func (c *Copy) flush() error {
 	return nil
 }
 
-func (c *Copy) beginSnapshot(group afloat.GroupID) {
-	c.Groups[group] = &Files{State: c.newName(), Log: c.newName()}
+func (c *Copy) beginSnapshot(group afloat.GroupID, since uint64) {
+	c.Groups[group] = &Files{State: c.newName(), Log: c.newName(), Since: since}
+}
+
+// goesOnWith is false if a program has come or gone since the snapshot from which the copy has computed a group's
+// state, and the target has a later one.
+func (c *Copy) goesOnWith(target *Cut, g *Group) bool {
+	since := c.Groups[g.Group].Since
+	return since >= g.Since || since >= target.ProgramsSince
 }
 
 func (c *Copy) addToSnapshot(group afloat.GroupID, data []byte) error {

@@ -53,6 +53,10 @@ type Cut struct {
 	// Programs has the release and build of each program that was serving, and had been verified if it was new. Only
 	// those programs are known to compute the fleet's state correctly.
 	Programs []string `json:"programs,omitempty"`
+	// ServingSince has, for each of those programs, the first of the cuts in a row at which it served. ProgramsSince is
+	// the last cut at which a program came or went. Version 0.1.0 wrote neither: see [Trace].
+	ServingSince  map[string]uint64 `json:"serving_since,omitempty"`
+	ProgramsSince uint64            `json:"programs_since,omitempty"`
 	// Groups are in the order of their ids.
 	Groups []Group `json:"groups,omitempty"`
 	// Behind lists the groups that had no quorum, and so keep their positions from the previous restore point (cut). A
@@ -126,10 +130,14 @@ func numberIn(name string) (number uint64, ok bool) {
 	return number, err == nil
 }
 
-// Restorable reports whether the fleet can be restored to this point: it is consistent, and every group has a snapshot.
-// Snapshots are missing in the archive's first cuts, and just after a group was added or had a gap in its log.
-func (c *Cut) Restorable() bool {
-	return !c.Fence && len(c.Behind) == 0 && !slices.ContainsFunc(c.Groups, func(g Group) bool { return g.Base == 0 })
+// Restorable reports whether the fleet can be restored to this point: it is consistent, every group has a snapshot, and
+// some program may apply the log since. Snapshots are missing in the archive's first cuts, and just after a group was
+// added or had a gap in its log. No program qualifies if a rollout has outrun the upload of new snapshots.
+func (c *Cut) Restorable() bool { return len(c.Behind) == 0 && c.HasSnapshots() && c.hasRestorer() }
+
+// HasSnapshots reports whether this is a cut in which every group has a snapshot.
+func (c *Cut) HasSnapshots() bool {
+	return !c.Fence && !slices.ContainsFunc(c.Groups, func(g Group) bool { return g.Base == 0 })
 }
 
 // Find returns a group, or nil.

@@ -50,6 +50,7 @@ func Append(ctx context.Context, store Store, last, c *Cut) error {
 // follow sets the fields that c takes over from the cut before it, which is nil for an archive's first.
 func (c *Cut) follow(last *Cut) {
 	c.Format, c.Number, c.Oldest = format, 1, max(c.Oldest, 1)
+	defer c.trackPrograms(last)
 	if last == nil {
 		return
 	}

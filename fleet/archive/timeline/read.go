@@ -21,7 +21,10 @@ var errMisfit = errors.New("it does not fit the other objects")
 // sink receives the snapshots and entries that a [reading] finds. Each group's snapshot comes before its entries.
 type sink interface {
 	// beginSnapshot starts a group's snapshot, and discards everything that the sink has of that group.
-	beginSnapshot(afloat.GroupID)
+	// since is the last cut before it.
+	beginSnapshot(group afloat.GroupID, since uint64)
+	// goesOnWith reports whether the sink's state of a group is as good a start as the target's snapshot of it.
+	goesOnWith(target *Cut, g *Group) bool
 	addToSnapshot(group afloat.GroupID, data []byte) error
 	endSnapshot(afloat.GroupBackup)
 	addEntries(group afloat.GroupID, encoded []byte) error
@@ -53,7 +56,7 @@ type progress struct {
 func read(ctx context.Context, store Store, opener archive.Opener, from, target *Cut, to sink) error {
 	if len(target.Behind) > 0 {
 		return fmt.Errorf("%w: in %s, group %d had no quorum and is behind the others; cut %d is the last of one instant", ErrEmpty, target, target.Behind[0], target.LastInStep)
-	} else if !target.Restorable() {
+	} else if !target.HasSnapshots() {
 		return fmt.Errorf("%w: %s in %s lacks the snapshot of some group", ErrEmpty, target, store)
 	}
 	r := &reading{store: store, opener: opener, target: target, to: to, groups: map[afloat.GroupID]*progress{}}
@@ -62,7 +65,7 @@ func read(ctx context.Context, store Store, opener archive.Opener, from, target 
 		g := &target.Groups[i]
 		p := &progress{base: g.Base, since: g.Since}
 		if from != nil {
-			if had := from.Find(g.Group); had != nil && had.Began == g.Began {
+			if had := from.Find(g.Group); had != nil && had.Began == g.Began && to.goesOnWith(target, g) {
 				p = &progress{since: from.Number, at: had.Position()}
 			}
 		}
@@ -99,7 +102,7 @@ func (r *reading) takeSnapshot(cut uint64, rec record) error {
 	case p == nil || p.base != cut:
 	case rec.sort == snapshotBegins:
 		p.at, p.hash, p.bytes = backend.Position{}, sha256.New(), 0
-		r.to.beginSnapshot(rec.group)
+		r.to.beginSnapshot(rec.group, p.since)
 	case rec.sort == snapshotBytes && p.hash != nil:
 		p.hash.Write(rec.data)
 		p.bytes += int64(len(rec.data))
