@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,60 +54,12 @@ func Newest(ctx context.Context, store Store, known *Cut) (*Cut, error) {
 	}
 	last, err := ReadCut(ctx, store, number)
 	if err == nil {
-		last, err = last.before(ctx, store, time.Time{})
+		last, err = last.orEarlier(ctx, store, last.Oldest)
 	}
 	if err == nil && known != nil && known.ClusterID == last.ClusterID && known.isLaterThan(last) {
 		return nil, damage(store, cutName(known.Number), fs.ErrNotExist)
 	}
 	return last, err
-}
-
-// Before returns the last usable restore point (cut) whose time is not after at. If at is zero, it returns the last
-// usable one of all.
-func Before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
-	last, err := Last(ctx, store)
-	if err != nil {
-		return nil, err
-	} else if last == nil {
-		return nil, fmt.Errorf("%w in %s", ErrEmpty, store)
-	}
-	return last.before(ctx, store, at)
-}
-
-// before returns the last usable restore point whose time is not after at, in the archive that ends with c.
-func (c *Cut) before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
-	found := c
-	if !at.IsZero() && c.Time.After(at) {
-		found = nil
-		for low, high := c.Oldest, c.Number; low < high; {
-			middle, err := ReadCut(ctx, store, low+(high-low)/2)
-			switch {
-			case err != nil:
-				return nil, err
-			case middle.Time.After(at):
-				high = middle.Number
-			default:
-				found, low = middle, middle.Number+1
-			}
-		}
-	}
-	for found != nil && !found.Restorable() {
-		earlier := cmp.Or(found.LastInStep, found.Number-1)
-		if earlier < c.Oldest {
-			found = nil
-			break
-		}
-		var err error
-		if found, err = ReadCut(ctx, store, earlier); err != nil {
-			return nil, err
-		}
-	}
-	if found == nil && at.IsZero() {
-		return nil, fmt.Errorf("%w in %s, since its first snapshots were not finished", ErrEmpty, store)
-	} else if found == nil {
-		return nil, fmt.Errorf("%w in %s from before %s", ErrEmpty, store, at.Format(time.RFC3339))
-	}
-	return found, nil
 }
 
 // walk visits the restore points (cuts) numbered after+1 to upTo in order, and checks the chain of hashes between them.
@@ -192,7 +143,13 @@ func Floor(ctx context.Context, store Store, last *Cut, keep time.Duration, leas
 		return 0, err
 	}
 	counted.Oldest = last.Oldest
-	floor, err := counted.before(ctx, store, last.Time.Add(-keep))
+	floor, rival, err := counted.nearest(ctx, store, last.Time.Add(-keep))
+	if rival != nil && rival.Number < floor.Number {
+		floor = rival
+	}
+	if err == nil {
+		floor, err = floor.orEarlier(ctx, store, last.Oldest)
+	}
 	if errors.Is(err, ErrEmpty) {
 		return last.Oldest, nil
 	} else if err != nil {

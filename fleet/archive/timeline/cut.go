@@ -36,8 +36,10 @@ type Cut struct {
 	// Number is 1 for an archive's first cut (restore point). Previous is the Hash of the cut before.
 	Number   uint64 `json:"number"`
 	Previous string `json:"previous,omitempty"`
-	// Time is the instant of this restore point, by the archiver's clock. It is later than that of the previous one.
+	// Time is the instant of this restore point, by the archiver's clock.
 	Time time.Time `json:"time"`
+	// ClockSetBack, unless it is 0, is the number of the last cut whose time is earlier than that of the one before it.
+	ClockSetBack uint64 `json:"clock_set_back,omitempty"`
 	// Oldest is the number of the first restore point that pruning has left usable.
 	Oldest uint64 `json:"oldest"`
 	// Fence means that this record is not a restore point. It closes the archive when a standby is promoted, so that

@@ -58,8 +58,8 @@ func (c *Cut) follow(last *Cut) {
 	if len(c.Behind) > 0 {
 		c.LastInStep = cmp.Or(last.LastInStep, last.Number)
 	}
-	if !c.Time.After(last.Time) {
-		c.Time = last.Time.Add(time.Nanosecond)
+	if c.ClockSetBack = last.ClockSetBack; c.Time.Before(last.Time) {
+		c.ClockSetBack = c.Number
 	}
 }
 
@@ -106,7 +106,7 @@ func Fence(ctx context.Context, store Store, known *Cut) error {
 			if err != nil {
 				return err
 			}
-			last = &Cut{Number: number, Hash: hashOf(data), Oldest: known.Oldest, Time: known.Time}
+			last = &Cut{Number: number, Hash: hashOf(data), Oldest: known.Oldest, Time: known.Time, ClockSetBack: known.ClockSetBack}
 		case err != nil:
 			return err
 		case last.ClusterID != known.ClusterID:

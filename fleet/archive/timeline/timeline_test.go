@@ -72,6 +72,8 @@ type writer struct {
 	skip     uint64
 	floor    uint64
 	programs []string
+	// clock is how far the times of new cuts are off.
+	clock time.Duration
 }
 
 func newWriter(t *testing.T) *writer {
@@ -101,7 +103,7 @@ func (w *writer) cut(withSnapshot bool) *Cut {
 			check(w.t, log.AddEntries(ctx, 1, backend.AppendEntry(nil, &backend.Entry{Index: g.Index, Term: 1, Level: backend.FirstLevel, Data: []byte(dataOf(g.Index))})))
 		}
 	}
-	c := &Cut{Time: time.Unix(int64(n), 0), Oldest: w.floor, Programs: w.programs, Groups: []Group{g}}
+	c := &Cut{Time: time.Unix(int64(n), 0).Add(w.clock), Oldest: w.floor, Programs: w.programs, Groups: []Group{g}}
 	if w.sealer != nil {
 		c.Keys = w.sealer.Keys()
 	}
