@@ -114,7 +114,11 @@ func Fence(ctx context.Context, store Store, known *Cut) error {
 		case last.Fence:
 			return nil
 		}
-		err = Append(ctx, store, last, &Cut{Fence: true, Time: time.Now().UTC(), Cluster: known.Cluster, ClusterID: known.ClusterID})
+		fence := &Cut{Fence: true, Time: time.Now().UTC(), Cluster: known.Cluster, ClusterID: known.ClusterID}
+		if fence.Time.Before(last.Time) { // This is not the archiver's clock.
+			fence.Time = last.Time
+		}
+		err = Append(ctx, store, last, fence)
 		if !errors.Is(err, fs.ErrExist) {
 			return err
 		}
