@@ -55,7 +55,7 @@ func TestIDsWithOneHashAreNeverMembersTogether(t *testing.T) {
 func TestAVoterThatIsAddedBeforeItRunsIsStagedAndLaterPromoted(t *testing.T) {
 	c := onAfloat(t)
 	leader := c.found("a", "b", "c")
-	c.must(leader.AddVoter("d", "d:1", 0, 0).Error())
+	c.fails(leader.AddVoter("d", "d:1", 0, 0).Error())
 	c.agreeOnServers(append(voters("a", "b", "c").Servers, raft.Server{ID: "d", Address: "d:1", Suffrage: raft.Staging})...)
 	c.must(leader.LeadershipTransfer().Error())
 	c.start("d")

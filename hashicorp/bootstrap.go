@@ -2,6 +2,7 @@ package hashicorp
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,9 @@ import (
 // import, becomes a candidate for doing so. It polls all the voters, and if none objects, it asks the voter with the
 // lowest host id for the right to go ahead. That server grants the right to one candidate, and calls Init.
 //
-// Init and CreateGroup themselves refuse to give a cluster a second history, so the grant need not be durable.
+// The grant is not durable, so a restart can give it to a second candidate. Therefore a candidate that has it refuses
+// all others from then on, and asks every voter once more before it creates the group. If that is interrupted, its
+// replica goes on refusing the others, and it takes the grant back from whoever has it.
 
 // question is what a candidate for the bootstrap asks a voter.
 type question struct {
@@ -30,6 +33,12 @@ type question struct {
 	// Join, unless 0, asks the voter to join that cluster and accept its own store. Init normally does both, so this
 	// matters only if Init was interrupted.
 	Join uint64
+	// Begun means that the candidate has a replica from an earlier attempt of its own.
+	Begun bool `cbor:",omitempty"`
+	// Imports only tells the server that it is a voter in the old log of the one who asks.
+	Imports bool `cbor:",omitempty"`
+	// Compare, unless zero, asks for a summary of a part of the old log.
+	Compare span
 }
 
 type answer struct {
@@ -38,6 +47,11 @@ type answer struct {
 	Servers []raft.Server
 	// Log is the end of the old log that the voter has to import, or zero if it has none.
 	Log logEnd
+	// First is the first index of that log after its snapshot. Version 0.1.0 leaves it 0, and compares nothing.
+	First   uint64 `cbor:",omitempty"`
+	Summary summary
+	// Snapshot is the index of the newest snapshot in the voter's snapshot store.
+	Snapshot uint64 `cbor:",omitempty"`
 	// Cluster is the cluster's id. It is set once a claim has been granted.
 	Cluster uint64
 }
@@ -46,6 +60,10 @@ type bootstrap struct {
 	// old is the data to import, or nil. It is set before the server answers anybody.
 	old     *oldData
 	grantee atomic.Pointer[raft.ServerID]
+	// creating is set while this server uses a grant.
+	creating atomic.Bool
+	// importer, unless nil, is a server whose old log has this one as a voter.
+	importer atomic.Pointer[raft.ServerID]
 
 	mu sync.Mutex
 	// servers is the configuration that this server is trying to bootstrap.
@@ -60,6 +78,19 @@ func (b *bootstrap) pendingServers() []raft.Server {
 	defer b.mu.Unlock()
 	if b.over {
 		return nil
+	}
+	return slices.Clone(b.servers)
+}
+
+// expectedServers returns the configuration of the bootstrap or the import that is under way, if any.
+func (b *bootstrap) expectedServers() []raft.Server {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case b.over:
+		return nil
+	case b.old != nil:
+		return slices.Clone(b.old.servers)
 	}
 	return slices.Clone(b.servers)
 }
@@ -110,6 +141,13 @@ func (r *Raft) found() {
 	b := &r.bootstrap
 	if b.old != nil {
 		defer b.old.Close()
+		ctx, cancel := context.WithCancel(r.ctx)
+		defer cancel()
+		for _, s := range withSuffrage(b.old.servers, raft.Voter) {
+			if s.ID != r.self.ID {
+				go r.announceImport(ctx, s)
+			}
+		}
 	}
 	started := time.Now()
 	for warned := started; !r.hasReplica(); {
@@ -132,17 +170,30 @@ func (r *Raft) found() {
 	b.over = true
 }
 
+// announceImport keeps telling a voter of the old cluster that it is one. If that voter has lost its old folder, and its
+// program bootstraps at each start, it would otherwise begin an empty cluster.
+func (r *Raft) announceImport(ctx context.Context, to raft.Server) {
+	for ok := true; ok; ok = pause(ctx, r.config.ElectionTimeout/4) {
+		_, _ = r.network.ask(to, question{From: r.self.ID, Imports: true}) // The poll reports a voter that does not answer.
+	}
+}
+
 // campaign makes one attempt at bootstrapping.
 func (r *Raft) campaign(servers []raft.Server) error {
 	voters, old := withSuffrage(servers, raft.Voter), r.bootstrap.old
+	if importer := r.bootstrap.importer.Load(); importer != nil && old == nil {
+		return fmt.Errorf("server %q is importing a cluster of which this server is a voter", *importer)
+	}
 	if err := r.poll(servers); err != nil {
 		return err
 	}
 	lowest := slices.MinFunc(voters, func(a, b raft.Server) int { return cmp.Compare(hostID(a.ID), hostID(b.ID)) })
-	grant, err := r.ask(lowest, question{From: r.self.ID, Claim: voters})
+	grant, err := r.ask(lowest, question{From: r.self.ID, Claim: voters, Begun: len(r.status().Members) > 0})
 	if err != nil {
 		return err
 	}
+	r.bootstrap.creating.Store(true)
+	defer r.bootstrap.creating.Store(false)
 	group := afloat.NewGroup{ID: groupID, Kind: kindName, Founders: []afloat.HostID{r.config.ID}, Addresses: addressesOf(voters...)}
 	for _, s := range voters {
 		if _, err := r.ask(s, question{From: r.self.ID, Join: grant.Cluster}); err != nil {
@@ -167,13 +218,18 @@ func (r *Raft) campaign(servers []raft.Server) error {
 // nothing to import may have lost its log, and does not count.
 func (r *Raft) poll(servers []raft.Server) error {
 	voters, own, votes := withSuffrage(servers, raft.Voter), r.bootstrap.old.logEnd(), 0
-	for _, s := range voters {
+	answers := make([]answer, len(voters))
+	for i, s := range voters {
 		a, err := r.ask(s, question{From: r.self.ID})
+		answers[i] = a
 		switch order := a.Log.compare(own); {
 		case err != nil:
 			return err
 		case order > 0 && (a.Servers != nil || own == logEnd{}):
 			return fmt.Errorf("server %q has a newer log to import", s.ID)
+		case a.Snapshot > own.Index:
+			return fmt.Errorf("server %q has a snapshot of index %d in its snapshot store, which is left from a cluster that has served; "+
+				"bring back that cluster's folders, or give the server an empty snapshot store", s.ID, a.Snapshot)
 		case order == 0 && a.Servers != nil && !sameServers(a.Servers, servers):
 			return fmt.Errorf("server %q has another configuration, %v", s.ID, a.Servers)
 		case order == 0 || order < 0 && a.Log != logEnd{}:
@@ -183,7 +239,7 @@ func (r *Raft) poll(servers []raft.Server) error {
 	if 2*votes <= len(voters) {
 		return fmt.Errorf("only %d of %d voters have a log to import that is no newer, so this one may lack acknowledged writes", votes, len(voters))
 	}
-	return nil
+	return r.compareOldLogs(voters, answers)
 }
 
 func (r *Raft) ask(to raft.Server, q question) (a answer, err error) {
@@ -199,14 +255,26 @@ func (r *Raft) ask(to raft.Server, q question) (a answer, err error) {
 }
 
 func (r *Raft) answer(q question) answer {
+	b := &r.bootstrap
+	if q.Imports {
+		b.importer.Store(&q.From)
+		return answer{}
+	}
 	if err := r.comply(q); err != nil {
 		return answer{Refusal: err.Error()}
 	}
-	b := &r.bootstrap
+	newest, err := r.machine.snaps.newest()
+	if err != nil {
+		return answer{Refusal: err.Error()}
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.polled = true
-	return answer{Servers: b.servers, Log: b.old.logEnd(), Cluster: uint64(r.host.ClusterID())}
+	a := answer{Servers: b.servers, Log: b.old.logEnd(), Snapshot: newest.Index, Cluster: uint64(r.host.ClusterID())}
+	if b.old != nil {
+		a.First, a.Summary = b.old.first, b.old.summarize(q.Compare)
+	}
+	return a
 }
 
 // comply does what a server that is trying to bootstrap the cluster asks, or returns an objection.
@@ -218,6 +286,8 @@ func (r *Raft) comply(q question) error {
 		return errors.New("it belongs to a cluster already")
 	case len(st.Members) > 0 && st.Members[0].Host != hostID(q.From):
 		return fmt.Errorf("server %q has begun a bootstrap, which only that server can complete", serverOf(st.Members[0]).ID)
+	case r.bootstrap.creating.Load() && q.From != r.self.ID:
+		return errors.New("it is bootstrapping the cluster itself")
 	case len(q.Claim) > 0:
 		return r.grant(q)
 	case q.Join != 0:
@@ -231,7 +301,9 @@ func (r *Raft) comply(q question) error {
 
 // grant gives one candidate the right to create the group, and bootstraps the cluster with Init.
 func (r *Raft) grant(q question) error {
-	r.bootstrap.grantee.CompareAndSwap(nil, &q.From)
+	if r.bootstrap.grantee.CompareAndSwap(nil, &q.From); q.Begun {
+		r.bootstrap.grantee.Store(&q.From)
+	}
 	if grantee := *r.bootstrap.grantee.Load(); grantee != q.From {
 		return fmt.Errorf("server %q is bootstrapping the cluster", grantee)
 	}

@@ -1,6 +1,7 @@
 package hashicorp_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -244,6 +245,12 @@ func (c *cluster) eventually(what string, holds func() bool) {
 			c.Fatalf("waited in vain for %s", what)
 		}
 	}
+}
+
+func (c *cluster) withinAMinute() context.Context {
+	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+	c.Cleanup(cancel)
+	return ctx
 }
 
 func (c *cluster) logs(text string) {

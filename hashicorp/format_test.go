@@ -18,7 +18,7 @@ func TestWhatIsStoredKeepsItsGoldenBytes(t *testing.T) {
 		t.Errorf("decoded %+v", got)
 	}
 	var header bytes.Buffer
-	writeRecord(&header, snapshotHeader{view{1, 2, []raft.Server{{Suffrage: raft.Staging, ID: "a", Address: "b"}}, 3}, position{4, 5}, stateInfo{6, 7, 8}})
+	writeRecord(&header, snapshotHeader{view{1, 2, []raft.Server{{Suffrage: raft.Staging, ID: "a", Address: "b"}}, 3, 0}, position{4, 5}, stateInfo{6, 7, 8}})
 	old, _ := cbor.Marshal(oldLog{Index: 1, Term: 2, Type: raft.LogConfiguration, Data: []byte("d"), Seconds: 3, Nanos: 4})
 	for want, got := range map[string][]byte{
 		"0100000000000000000200000000000000030000000000000004000000016564": encoded,

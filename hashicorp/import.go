@@ -39,6 +39,9 @@ type oldData struct {
 	end        logEnd
 	// servers is the latest configuration.
 	servers []raft.Server
+	// first is the index after the snapshot's. summaries has one summary for each entry, of the log from first up to it.
+	first     uint64
+	summaries []summary
 }
 
 func (d *oldData) logEnd() logEnd {
@@ -82,7 +85,9 @@ func (d *oldData) check() error {
 		return err
 	}
 	d.snapshotID, d.end, d.servers = meta.ID, logEnd{meta.Term, meta.Index}, meta.Configuration.Servers
+	d.first = meta.Index + 1
 	err = d.eachLog(meta, func(log *raft.Log) (err error) {
+		d.addSummary(log)
 		switch d.end = (logEnd{log.Term, log.Index}); log.Type {
 		case raft.LogCommand, raft.LogNoop, raft.LogBarrier:
 		case raft.LogConfiguration:
@@ -198,7 +203,10 @@ func (m *machine) replayOldLog(from io.Reader) error {
 		} else if err != nil {
 			return err
 		}
-		m.enqueue(&raft.Log{Index: l.Index, Term: l.Term, Type: l.Type, Data: l.Data, Extensions: l.Extensions, AppendedAt: time.Unix(l.Seconds, l.Nanos)})
+		log := &raft.Log{Index: l.Index, Term: l.Term, Type: l.Type, Data: l.Data, Extensions: l.Extensions, AppendedAt: time.Unix(l.Seconds, l.Nanos)}
+		if err := m.enqueue(log); err != nil {
+			return err
+		}
 		if len(m.logs) >= m.maxBatch {
 			m.flush()
 		}

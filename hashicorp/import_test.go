@@ -12,10 +12,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hashicorp/raft"
 
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/hashicorp"
 	"github.com/afloat-raft/afloat/hashicorp/internal/either"
 	"github.com/afloat-raft/afloat/hashicorp/oldstore"
 )
@@ -193,4 +197,129 @@ func TestASnapshotTakesTheStateBackToHashicorpRaft(t *testing.T) {
 	back.must(back.leader().Restore(meta, state, 0))
 	back.write("x")
 	back.agreeOn("first", "x")
+}
+
+func TestAMoveIsRefusedIfHashicorpRaftHasTakenCommandsSinceTheLast(t *testing.T) {
+	onOldStores(t, func(old *cluster) {
+		old.kill(old.found("a"))
+		c := old.successor()
+		for _, writes := range [][]string{nil, {"x"}} {
+			c.start("a")
+			c.agreeOn("first")
+			c.kill(c.all()...)
+			old.start("a")
+			old.write(writes...)
+			old.kill(old.all()...)
+		}
+		if _, err := c.tryStart(named("a")); err == nil || !strings.Contains(err.Error(), "lacks its latest writes") {
+			c.Fatal(err)
+		}
+		c = old.successor()
+		c.start("a")
+		c.agreeOn("first", "x")
+	})
+}
+
+func TestAVoterWithoutItsOldFolderBeginsNoClusterOfItsOwn(t *testing.T) {
+	t.Parallel()
+	old := newCluster(t, either.Bolt)
+	old.must(old.found("c", "b", "a").AddNonvoter("d", "d:1", 0, 0).Error())
+	old.start("d")
+	old.write("x")
+	old.agree()
+	old.kill(old.all()...)
+
+	c := old.successor("a")
+	if servers := c.start("d").GetConfiguration().Configuration().Servers; len(servers) != 4 {
+		t.Errorf("the non-voter lists %v", servers)
+	}
+	c.start("b")
+	c.must(c.start("a").BootstrapCluster(voters("a")).Error())
+	c.logs("is importing a cluster of which this server is a voter")
+	c.start("c")
+	c.agreeOn("first", "x")
+}
+
+func TestAnOldLogWhoseBytesDifferFromTheOthersIsNotImported(t *testing.T) {
+	t.Parallel()
+	old := newCluster(t, either.Bolt)
+	leader := old.found("a", "b", "c")
+	old.write("needle", "last")
+	old.agree()
+	old.kill(old.all()...)
+	path := filepath.Join(old.folder(leader.ID), "raft.db")
+	sound, err := os.ReadFile(path)
+	old.must(err)
+	old.must(os.WriteFile(path, bytes.ReplaceAll(sound, []byte("needle"), []byte("noodle")), 0))
+
+	c := old.successor()
+	for _, id := range []raft.ServerID{"a", "b", "c"} {
+		c.start(id)
+	}
+	c.logs("has other bytes in the same entries")
+	c.adjust = old.successor(leader.ID).adjust
+	c.restart(c.running[leader.ID])
+	c.agreeOn("first", "needle", "last")
+}
+
+func TestAnImportIsNotRepeatedBesideALaterSnapshot(t *testing.T) {
+	t.Parallel()
+	old := newCluster(t, either.Bolt)
+	old.kill(old.found("a"))
+	c := old.successor()
+	s := c.start("a")
+	c.write("x")
+	c.must(s.Snapshot().Error())
+	c.kill(s)
+	c.must(afloat.ForgetMark(c.store("a")))
+	c.must(os.RemoveAll(c.store("a").Dir))
+	c.start("a")
+	c.logs("left from a cluster that has served")
+}
+
+// stalledStore holds up the second opening of its snapshot, with which the copy begins.
+type stalledStore struct {
+	hashicorp.OldStore
+	opens int
+	stall func()
+}
+
+func (s *stalledStore) Snapshot() (*raft.SnapshotMeta, io.ReadCloser, error) {
+	if s.opens++; s.opens == 2 {
+		s.stall()
+	}
+	return s.OldStore.Snapshot()
+}
+
+func TestAnImportEndsAlthoughTheServerThatGrantedItRestarts(t *testing.T) {
+	t.Parallel()
+	old := newCluster(t, either.Bolt)
+	old.found("a", "b", "c")
+	old.kill(old.all()...)
+
+	c, resume := old.successor("a"), make(chan struct{}) // Of these ids, a has the lowest hash.
+	goOn := sync.OnceFunc(func() { close(resume) })
+	defer goOn()
+	var copies atomic.Int64
+	importing := c.adjust
+	c.adjust = func(s *server, parts *either.Server) {
+		if importing(s, parts); s.ID != "a" {
+			open := parts.Options.Import
+			parts.Options.Import = func() (hashicorp.OldStore, error) {
+				store, err := open()
+				return &stalledStore{OldStore: store, stall: func() { copies.Add(1); <-resume }}, err
+			}
+		}
+	}
+	a := c.start("a")
+	c.start("b")
+	c.start("c")
+	c.eventually("the copy", func() bool { return copies.Load() > 0 })
+	c.restart(a)
+	seen := len(c.log.String())
+	c.eventually("the other candidate's next attempts", func() bool {
+		return copies.Load() > 1 || strings.Contains(c.log.String()[seen:], "the bootstrap is waiting")
+	})
+	goOn()
+	c.agreeOn("first")
 }

@@ -72,6 +72,9 @@ func (r *Raft) VerifyLeader() raft.Future {
 		if err == nil && confirmed != term {
 			err = raft.ErrLeadershipLost
 		}
+		if m := r.machine; err == nil && m.applied.Load() < m.doubtedUntil.Load() {
+			err = r.pipeline.add(command{op: opBarrier, term: term}, 0).Error()
+		}
 		f.finish(r.translate(err))
 	}()
 	return f

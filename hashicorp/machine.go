@@ -2,7 +2,9 @@ package hashicorp
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -37,6 +39,9 @@ type view struct {
 	// of the bootstrap.
 	Servers      []raft.Server
 	ServersIndex uint64
+	// History is drawn at random by each forced recovery. It is 0 before the first, and in whatever has passed through
+	// a snapshot of version 0.1.0.
+	History uint64 `cbor:",omitempty"`
 }
 
 // machine is the state machine that runs the FSM. The adapter cannot create a new FSM, so the same machine serves every
@@ -44,14 +49,26 @@ type view struct {
 type machine struct {
 	fsm      raft.FSM
 	maxBatch int
-	snaps    raft.SnapshotStore
-	pipeline *pipeline
+	// recoversItself is NoSnapshotRestoreOnStart: the FSM starts with the state of the store's newest snapshot.
+	recoversItself bool
+	snaps          *snapshotStore
+	pipeline       *pipeline
+	// dir is the host's folder. isNew means that it had no replica at the start.
+	isNew  bool
+	dir    string
+	logger *slog.Logger
 
 	position position
 	upload   upload
-	// holds is the application's index up to which the FSM has applied the log. No entry up to that index is given to
-	// it again.
-	holds uint64
+	holding  holding
+	// holds is the application's index up to which the FSM has applied the log, and the highest term among those
+	// entries. No entry up to that index is given to it again. No command is between changedAt and that index.
+	holds     logEnd
+	changedAt atomic.Uint64
+	// loaded means that holds describes the FSM. used means that this process has given the FSM a snapshot or an entry.
+	loaded, used bool
+	// tried means that the FSM has the state of a Restore that is not committed: see restore.go.
+	tried bool
 	// logs are the entries that have yet to be given to the FSM. outcomes have yet to be reported to the pipeline. A
 	// log's outcome, if it has one, is the one with the same index.
 	logs     []*raft.Log
@@ -60,19 +77,21 @@ type machine struct {
 	view atomic.Pointer[view]
 	// applied is the index of the last command that has run.
 	applied atomic.Uint64
-	// assumed, unless zero, is the snapshot whose state the FSM already has at the start, according to
-	// NoSnapshotRestoreOnStart.
-	assumed stateInfo
+	// doubtedUntil is the index that applied must reach before the FSM may be read again, after it has tried a Restore.
+	doubtedUntil atomic.Uint64
+	// replacements counts how often the FSM's state has been replaced.
+	replacements atomic.Uint64
 	// failure is set while the FSM's last Restore has failed, so that its state is unknown.
 	failure atomic.Pointer[error]
-	// stored is the id of the snapshot that this process has last put into the snapshot store.
-	stored atomic.Pointer[string]
 	// nextFailedSnapshot is a future that finishes with the error of the next snapshot that fails.
 	nextFailedSnapshot atomic.Pointer[future]
 }
 
-func newMachine(fsm raft.FSM, maxBatch int, snaps raft.SnapshotStore, l *pipeline) *machine {
-	m := &machine{fsm: fsm, maxBatch: maxBatch, snaps: snaps, pipeline: l}
+func newMachine(fsm raft.FSM, conf *raft.Config, snaps raft.SnapshotStore, l *pipeline, host afloat.Config) *machine {
+	m := &machine{
+		fsm: fsm, maxBatch: conf.MaxAppendEntries, recoversItself: conf.NoSnapshotRestoreOnStart,
+		snaps: &snapshotStore{SnapshotStore: snaps}, pipeline: l, dir: host.Dir, logger: host.Logger,
+	}
 	m.view.Store(&view{})
 	m.nextFailedSnapshot.Store(newFuture())
 	return m
@@ -92,6 +111,9 @@ func (m *machine) Apply(batch []*afloat.Command) error {
 	defer crashOnPanic()
 	for _, entry := range batch {
 		if entry.Term != m.position.Term {
+			if m.tried {
+				return errNotCommitted
+			}
 			m.position = position{Term: entry.Term}
 			m.upload.discard()
 		}
@@ -114,17 +136,23 @@ func (m *machine) run(c *command, entryIndex uint64) (err error) {
 			Data: append([]byte(nil), c.data...), Extensions: append([]byte(nil), c.extensions...),
 		}
 	}
+	if m.tried && c.op != opRestore {
+		return errNotCommitted
+	}
 	switch c.op {
 	case opApply:
-		m.enqueue(logOf(raft.LogCommand))
+		err = m.enqueue(logOf(raft.LogCommand))
 	case opBarrier:
+		if len(c.data) > 0 && m.pipeline.awaits(c.term, c.seq) {
+			return m.tryUpload(c.data, entryIndex, o)
+		}
 	case opConfiguration:
 		next := *v
 		next.Servers, next.ServersIndex = raft.DecodeConfiguration(c.data).Servers, o.index
 		m.view.Store(&next)
-		m.enqueue(logOf(raft.LogConfiguration))
+		err = m.enqueue(logOf(raft.LogConfiguration))
 	case opChunk:
-		err = m.upload.add(c.data)
+		err = m.upload.add(m.dir, c.data)
 	case opRestore:
 		m.flush()
 		o.index, err = m.installUpload(c.data, entryIndex)
@@ -139,10 +167,19 @@ func (m *machine) run(c *command, entryIndex uint64) (err error) {
 	return err
 }
 
-func (m *machine) enqueue(log *raft.Log) {
-	if log.Index > m.holds {
+// enqueue queues a log for the FSM, unless the FSM holds it already.
+func (m *machine) enqueue(log *raft.Log) error {
+	switch {
+	case log.Index > m.holds.Index:
 		m.logs = append(m.logs, log)
+		if log.Type == raft.LogCommand {
+			m.changedAt.Store(log.Index)
+		}
+	case log.Type == raft.LogCommand && m.holds.Term != 0 && log.Term > m.holds.Term: // as when a cluster goes on from old disks
+		err := fmt.Errorf("the FSM's state ends at index %d in term %d, so it cannot have entry %d of term %d, and is rebuilt", m.holds.Index, m.holds.Term, log.Index, log.Term)
+		return errors.Join(err, m.disown())
 	}
+	return nil
 }
 
 // flush gives the waiting logs to the FSM, and then the outcomes to the pipeline.
@@ -157,7 +194,8 @@ func (m *machine) flush() {
 				}
 			}
 		}
-		m.holds = logs[len(logs)-1].Index
+		last := logs[len(logs)-1]
+		m.holds, m.used = logEnd{last.Term, last.Index}, true
 		m.report(rest[:n], 0)
 		rest = rest[n:]
 	}

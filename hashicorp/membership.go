@@ -23,7 +23,7 @@ func (r *Raft) GetConfiguration() raft.ConfigurationFuture {
 	f := &configurationFuture{future: newFuture()}
 	f.index = r.machine.view.Load().ServersIndex
 	if f.servers = r.members(); len(f.servers) == 0 {
-		f.servers = r.bootstrap.pendingServers()
+		f.servers = r.bootstrap.expectedServers()
 	}
 	f.finish(nil)
 	return f
@@ -55,12 +55,47 @@ func (r *Raft) members() (servers []raft.Server) {
 }
 
 // AddVoter adds a server as a staging one, or changes its address. The leader makes it a voter once it has caught up.
-// The future waits for that for up to three election timeouts, and succeeds either way.
+// The future succeeds only then. After three election timeouts, it fails if the server is silent or the timeout has
+// passed. The server then stays staging, and still becomes a voter when it has caught up.
 //
 // Only the leader can change the configuration. Unless it is 0, prevIndex must be the index of the current one.
 // Unless it is 0, the timeout bounds the wait for earlier changes.
 func (r *Raft) AddVoter(id raft.ServerID, address raft.ServerAddress, prevIndex uint64, timeout time.Duration) raft.IndexFuture {
-	return r.change(prevIndex, timeout, func(c change) error { return c.add(raft.Server{ID: id, Address: address, Suffrage: raft.Staging}) })
+	term, _ := r.leadingTerm()
+	ctx, cancel := within(r.ctx, timeout)
+	added := r.change(prevIndex, timeout, func(c change) error { return c.add(raft.Server{ID: id, Address: address, Suffrage: raft.Staging}) })
+	f := newFuture()
+	go func() {
+		defer cancel()
+		err := added.Error()
+		if err == nil {
+			f.index, err = r.awaitVoter(ctx, id, term)
+		}
+		f.finish(err)
+	}()
+	return f
+}
+
+// awaitVoter waits until the list of servers in the log has a server as a voter, and returns that list's index. It
+// holds up no other change, so a server that never catches up can be removed.
+func (r *Raft) awaitVoter(ctx context.Context, id raft.ServerID, term uint64) (uint64, error) {
+	answers := func(m afloat.MemberStatus) bool {
+		return m.Host == hostID(id) && m.Silence < 2*r.config.ElectionTimeout
+	}
+	for {
+		v := r.machine.view.Load()
+		switch now, _ := r.leadingTerm(); {
+		case find(withSuffrage(v.Servers, raft.Voter), id) >= 0:
+			return v.ServersIndex, nil
+		case now != term:
+			return 0, r.translate(raft.ErrLeadershipLost)
+		case find(withSuffrage(v.Servers, raft.Staging), id) < 0:
+			return 0, fmt.Errorf("server %q was removed or demoted before it became a voter", id)
+		case ctx.Err() != nil || !slices.ContainsFunc(r.status().Members, answers):
+			return 0, r.translate(fmt.Errorf("server %q is not a voter yet: it is staging, and becomes one when it runs and has caught up", id))
+		}
+		pause(ctx, r.config.ElectionTimeout/20)
+	}
 }
 
 // AddNonvoter adds a server that gets the log but has no vote. If the server is already a member, it changes only the

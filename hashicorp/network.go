@@ -95,6 +95,7 @@ func (n *network) serve(respond func(question) answer, logger *slog.Logger) {
 func (n *network) receive(conn net.Conn, respond func(question) answer) error {
 	ctx, cancel := context.WithTimeout(n.ctx, connectTimeout)
 	defer cancel()
+	clearDeadline(conn)
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
 	switch g, err := readRecord[greeting](conn); {
 	case err == io.EOF || n.ctx.Err() != nil:
@@ -113,6 +114,10 @@ func (n *network) receive(conn net.Conn, respond func(question) answer) error {
 	}
 	return nil
 }
+
+// clearDeadline removes a deadline that the stream layer has left, as it may under hashicorp/raft, which sets its own
+// for each request. It fails only if the connection is closed or has no deadlines.
+func clearDeadline(conn net.Conn) { _ = conn.SetDeadline(time.Time{}) }
 
 func (n *network) Accept() (net.Conn, error) {
 	select {
@@ -140,6 +145,7 @@ func (n *network) dial(ctx context.Context, to raft.Server, q *question) (net.Co
 			failed <- err
 			return
 		}
+		clearDeadline(conn)
 		keep := context.AfterFunc(ctx, func() { conn.Close() })
 		err = writeRecord(conn, greeting{To: to.ID, Question: q})
 		if keep(); err != nil {

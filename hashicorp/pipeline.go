@@ -50,9 +50,9 @@ type proposal struct {
 	future
 	seq     uint64
 	encoded []byte
+	// cost is the command's share of the window.
+	cost int64
 }
-
-func (p *proposal) cost() int64 { return int64(max(len(p.encoded), leastCost)) }
 
 func newPipeline(submit func(afloat.Request, func(afloat.Result, error))) *pipeline {
 	return &pipeline{submit: submit, window: semaphore.NewWeighted(windowBytes), refusal: raft.ErrNotLeader}
@@ -61,15 +61,37 @@ func newPipeline(submit func(afloat.Request, func(afloat.Result, error))) *pipel
 // add queues a command, and returns its future. If c.term is not 0, the command is accepted only while this server
 // leads in that term.
 func (l *pipeline) add(c command, timeout time.Duration) *future {
-	c.unixNanos = time.Now().UnixNano()
-	p := &proposal{future: future{done: make(chan struct{})}, encoded: c.encode()}
-	if !l.window.TryAcquire(p.cost()) {
+	cost := int64(max(c.size(), leastCost))
+	if !l.window.TryAcquire(cost) {
 		ctx, cancel := within(context.Background(), timeout)
 		defer cancel()
-		if l.window.Acquire(ctx, p.cost()) != nil {
+		if l.window.Acquire(ctx, cost) != nil {
 			return finished(raft.ErrEnqueueTimeout)
 		}
 	}
+	return l.queue(c, cost)
+}
+
+// alone waits until no command is under way, and calls steps. Until that returns, only its own commands are accepted.
+func (l *pipeline) alone(steps func(add func(command) *future) error) error {
+	if err := l.window.Acquire(context.Background(), windowBytes); err != nil {
+		return err
+	}
+	defer l.window.Release(windowBytes)
+	return steps(func(c command) *future { return l.queue(c, 0) })
+}
+
+// awaits reports whether a command is the oldest one that this process has under way.
+func (l *pipeline) awaits(term, seq uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.pending) > 0 && l.term == term && l.pending[0].seq == seq
+}
+
+// queue is add for a command that has its share of the window.
+func (l *pipeline) queue(c command, cost int64) *future {
+	c.unixNanos = time.Now().UnixNano()
+	p := &proposal{future: future{done: make(chan struct{})}, encoded: c.encode(), cost: cost}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
@@ -225,6 +247,6 @@ func (l *pipeline) failAll(err error) {
 }
 
 func (l *pipeline) end(p *proposal, err error) {
-	l.window.Release(p.cost())
+	l.window.Release(p.cost)
 	p.finish(err)
 }

@@ -39,7 +39,7 @@ func TestThePipelineKeepsOrderWhateverTheGroupDoes(t *testing.T) {
 				waiting = append(waiting, submission{bytes.Clone(req.Command), done})
 			})
 			random, fsm, term := rand.New(rand.NewPCG(seed, 0)), &numbers{}, uint64(1)
-			m := newMachine(fsm, 8, nil, l)
+			m := newMachine(fsm, &raft.Config{MaxAppendEntries: 8}, nil, l, afloat.Config{})
 			l.lead(term)
 			var futures []*future
 			for index, leads := uint64(1), true; len(futures) < 100 || len(waiting) > 0; index++ {
@@ -87,7 +87,7 @@ func TestOnlyASnapshotOfTheLeadersTermGivesUpItsCommands(t *testing.T) {
 		f := l.add(command{op: opBarrier}, 0)
 		var snapshot bytes.Buffer
 		writeRecord(&snapshot, snapshotHeader{Position: position{Term: term}})
-		err := newMachine(&numbers{}, 8, nil, l).Restore(afloat.Point{}, &snapshot)
+		err := newMachine(&numbers{}, &raft.Config{MaxAppendEntries: 8}, raft.NewInmemSnapshotStore(), l, afloat.Config{}).Restore(afloat.Point{}, &snapshot)
 		if l.shutDown(); err != nil || f.Error() != want {
 			t.Errorf("after a snapshot of term %d: %v, %v", term, err, f.Error())
 		}

@@ -37,8 +37,8 @@ type Options struct {
 	// take the place of ID, Kinds, Peers, Listen, Advertise, Listener, Dial and TLS, which must be left zero.
 	Host afloat.Config
 	// Import, unless nil, opens what this server stored under hashicorp/raft. Package oldstore makes such functions.
-	// It is called only while Host.Dir holds no replica. The cluster is then bootstrapped from the newest of its voters' logs,
-	// once all of them run and a majority has something to import.
+	// While Host.Dir holds no replica, the cluster is bootstrapped from the newest of its voters' logs, once all of them
+	// run and a majority has something to import. After that, NewRaft fails if hashicorp/raft has gone on with that log.
 	Import func() (OldStore, error)
 }
 
@@ -94,17 +94,16 @@ func NewRaft(conf *raft.Config, fsm raft.FSM, snaps raft.SnapshotStore, stream r
 	r.observers.init()
 	r.network = newNetwork(stream, r.self.ID)
 	r.pipeline = newPipeline(func(req afloat.Request, done func(afloat.Result, error)) { r.group.Submit(req, done) })
-	r.machine = newMachine(fsm, conf.MaxAppendEntries, snaps, r.pipeline)
-	if conf.NoSnapshotRestoreOnStart {
-		if err := r.machine.assumeRestored(); err != nil {
-			return nil, err
-		}
-	}
 	err := r.configure(options.Host)
 	if err != nil {
 		return nil, err
 	}
+	r.machine = newMachine(fsm, conf, snaps, r.pipeline, r.config)
+	if r.machine.holding, err = readHolding(r.config.Dir); err != nil {
+		return nil, err
+	}
 	r.bootstrap.over, _ = HasExistingState(r.config) // Only a stopped store shows that it was removed. Start reports what is wrong with one.
+	r.machine.isNew = !r.bootstrap.over
 	if r.host, err = afloat.Start(r.config); err != nil {
 		return nil, err
 	}
@@ -161,7 +160,9 @@ func (r *Raft) load(open func() (OldStore, error)) error {
 			return err
 		case failure != nil && !errors.Is(*failure, afloat.ErrStoreDamaged):
 			return *failure
-		case st.Applied >= st.Snapshot || st.Stopped != "": // A damaged replica can be repaired only once its peers can reach it.
+		case st.Applied >= st.Snapshot:
+			return checkNotResumed(open, r.machine.view.Load().TermBase)
+		case st.Stopped != "": // A damaged replica can be repaired only once its peers can reach it.
 			return nil
 		}
 		time.Sleep(time.Millisecond)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const chunkBytes = 1 << 20
 // The configuration stays, and later indexes are above the snapshot's. Only the leader can do it.
 //
 // The snapshot goes through the log in chunks, and one last entry installs it. So it takes effect on all servers or on none.
+// The leader's FSM takes the snapshot before that entry is written, and no command is accepted in between. If the FSM
+// rejects it, or the entry is not committed, the leader rebuilds its FSM from its own snapshot and log.
 func (r *Raft) Restore(meta *raft.SnapshotMeta, state io.Reader, timeout time.Duration) error {
 	if meta.Version < raft.SnapshotVersionMin || meta.Version > raft.SnapshotVersionMax || meta.Index > math.MaxInt64 {
 		return fmt.Errorf("cannot restore a snapshot of version %d and index %d", meta.Version, meta.Index)
@@ -39,17 +42,43 @@ func (r *Raft) Restore(meta *raft.SnapshotMeta, state io.Reader, timeout time.Du
 		return err
 	}
 	timeout = 0
+	// No FSM can be emptied, so the group's initial snapshot is no way back. An FSM may decline while it has no command.
+	if st, err := r.group.Status(r.ctx); err != nil {
+		return r.translate(err)
+	} else if st.Snapshot <= 1 {
+		if err := r.Snapshot().Error(); err != nil && r.machine.changedAt.Load() > 0 {
+			return fmt.Errorf("nothing was restored, since the present state cannot be saved first: %w", err)
+		}
+	}
 	chunks := bufio.NewWriterSize(chunkWriter(func(chunk []byte) error { return send(opChunk, chunk) }), chunkBytes)
 	if err = copyExactly(chunks, state, meta.Size); err == nil {
 		err = chunks.Flush()
 	}
 	if err == nil {
-		err = send(opRestore, binary.BigEndian.AppendUint64(nil, meta.Index))
+		err = r.tryAndCommit(term, binary.BigEndian.AppendUint64(nil, meta.Index))
 	}
-	if err != nil {
-		_ = send(opDiscard, nil) // If leadership is lost, the next term discards the upload.
+	// The discard fails while the FSM is being rebuilt. If leadership is lost, the next term discards the upload.
+	for err != nil && send(opDiscard, nil) != nil && pause(r.ctx, r.config.ElectionTimeout/20) {
+		if now, _ := r.leadingTerm(); now != term {
+			break
+		}
 	}
 	return err
+}
+
+// tryAndCommit has the leader's FSM take the upload, and then commits it. The trial is a barrier with data, which does
+// nothing on any other server, or when the log is replayed.
+func (r *Raft) tryAndCommit(term uint64, index []byte) error {
+	return r.pipeline.alone(func(add func(command) *future) error {
+		trial := add(command{op: opBarrier, term: term, data: index})
+		if err := trial.Error(); err != nil {
+			return err
+		}
+		if rejection, ok := trial.Response().(error); ok {
+			return fmt.Errorf("nothing was restored: %w", rejection)
+		}
+		return add(command{op: opRestore, term: term, data: index}).Error()
+	})
 }
 
 type chunkWriter func([]byte) error
@@ -64,16 +93,16 @@ func (send chunkWriter) Write(b []byte) (n int, err error) {
 	return n, nil
 }
 
-// upload collects the chunks of a Restore in an unlinked temporary file. No snapshot is taken meanwhile, so after a
+// upload collects the chunks of a Restore in an unlinked file in the host's folder. No snapshot is taken meanwhile, so after a
 // restart the log still has all the chunks.
 type upload struct {
 	file *os.File
 	size int64
 }
 
-func (u *upload) add(chunk []byte) (err error) {
+func (u *upload) add(dir string, chunk []byte) (err error) {
 	if u.file == nil {
-		if u.file, err = os.CreateTemp("", "afloat-restore-"); err != nil {
+		if u.file, err = os.Create(filepath.Join(dir, "HASHICORP-UPLOAD")); err != nil {
 			return err
 		}
 		if err := os.Remove(u.file.Name()); err != nil {
@@ -99,20 +128,56 @@ func (u *upload) discard() {
 	*u = upload{}
 }
 
-// installUpload runs an opRestore, and returns its index, which is above that of the uploaded snapshot.
-func (m *machine) installUpload(data []byte, entryIndex uint64) (uint64, error) {
-	defer m.upload.discard()
+// errNotCommitted makes Afloat restore the machine from its snapshot, and replay the log.
+var errNotCommitted = errors.New("the FSM has tried a Restore that was not committed, and is rebuilt")
+
+// placeUpload returns the index that the upload gets if an entry installs it, which is above the uploaded snapshot's
+// own, and the view after that entry.
+func (m *machine) placeUpload(data []byte, entryIndex uint64) (stateInfo, *view, error) {
 	if len(data) != 8 {
-		return 0, errors.New("the command that ends a Restore is malformed")
+		return stateInfo{}, nil, errors.New("the command that ends a Restore is malformed")
 	}
 	v := *m.view.Load()
 	at := stateInfo{Index: max(entryIndex+v.IndexBase, binary.BigEndian.Uint64(data)+1), Term: m.position.Term + v.TermBase, Size: m.upload.size}
 	v.IndexBase = at.Index - entryIndex
-	if at.Index > m.holds {
-		if err := m.install(at, &v, m.upload.reader()); err != nil {
-			return 0, err
-		}
+	return at, &v, nil
+}
+
+// tryUpload gives the upload to the leader's FSM, and reports the FSM's error as the response of the trial, o.
+func (m *machine) tryUpload(data []byte, entryIndex uint64, o outcome) error {
+	m.flush()
+	m.doubtedUntil.Store(o.index + 1)
+	at, v, err := m.placeUpload(data, entryIndex)
+	if err == nil {
+		err = m.disown()
 	}
-	m.view.Store(&v)
-	return at.Index, nil
+	if err == nil {
+		m.tried = true
+		err = m.replace(at, v, m.upload.reader())
+	}
+	o.response = err
+	m.report([]outcome{o}, 0)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotCommitted, err)
+	}
+	return nil
+}
+
+// installUpload runs an opRestore, and returns its index.
+func (m *machine) installUpload(data []byte, entryIndex uint64) (uint64, error) {
+	defer m.upload.discard()
+	at, v, err := m.placeUpload(data, entryIndex)
+	switch {
+	case err != nil:
+	case m.tried:
+		m.tried = false
+		m.hold(logEnd{at.Term, at.Index})
+		err = m.record(holding{History: v.History})
+	case at.Index > m.holds.Index:
+		err = m.install(at, v, m.upload.reader())
+	}
+	if err == nil {
+		m.view.Store(v)
+	}
+	return at.Index, err
 }

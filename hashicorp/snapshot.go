@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -12,16 +14,17 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// The authoritative snapshot is the one in Afloat's store. Each snapshot also passes through the application's snapshot
+// Afloat's store has the snapshot that peers are sent. Each snapshot also passes through the application's snapshot
 // store, both when it is taken and when it is restored. That is needed because what an FSM persists need not be what it
-// restores: a snapshot store may merge a series of increments into one whole.
+// restores: a snapshot store may merge a series of increments into one whole. holding.go says which of the two
+// the FSM is given.
 
 // snapshotHeader begins each of the group's snapshots. The FSM's state follows, and after that, in an import, the old log.
 type snapshotHeader struct {
 	View     view
 	Position position
 	// State describes the FSM's state that follows. It is zero only in a group's initial snapshot, if nothing was
-	// imported from an old snapshot.
+	// imported from an old snapshot. It may be ahead of Afloat's snapshot, whose log is then skipped up to there.
 	State stateInfo
 }
 
@@ -45,7 +48,7 @@ func (r *Raft) Snapshot() raft.SnapshotFuture {
 		case <-failure.done: // Afloat goes on trying, but the caller expects to hear of this attempt.
 			err = failure.err
 		}
-		if f.id = r.machine.stored.Load(); errors.Is(err, afloat.ErrNoReplica) || err == nil && f.id == nil {
+		if f.stored = f.snaps.stored.Load(); errors.Is(err, afloat.ErrNoReplica) || err == nil && f.stored == nil {
 			err = raft.ErrNothingNewToSnapshot
 		}
 		f.finish(err)
@@ -55,15 +58,15 @@ func (r *Raft) Snapshot() raft.SnapshotFuture {
 
 type snapshotFuture struct {
 	*future
-	snaps raft.SnapshotStore
-	id    *string
+	snaps  *snapshotStore
+	stored *raft.SnapshotMeta
 }
 
 func (f *snapshotFuture) Open() (*raft.SnapshotMeta, io.ReadCloser, error) {
 	if err := f.Error(); err != nil {
 		return nil, nil, err
 	}
-	return f.snaps.Open(*f.id)
+	return f.snaps.open(f.stored)
 }
 
 // snapshotPeriodically takes snapshots according to SnapshotInterval and SnapshotThreshold, except that Afloat skips a
@@ -96,30 +99,68 @@ func (m *machine) Snapshot(at afloat.Point) func(io.Writer) error {
 
 func (m *machine) capture(at afloat.Point) func(io.Writer) error {
 	h := snapshotHeader{View: *m.view.Load(), Position: m.position}
-	h.State = stateInfo{Index: at.Index + h.View.IndexBase, Term: m.position.Term + h.View.TermBase}
-	var captured raft.FSMSnapshot
-	var err error
-	switch {
-	case m.upload.file != nil:
-		err = errors.New("a Restore is under way")
-	case m.holds > h.State.Index:
-		err = errors.New("the log has not yet been replayed as far as the FSM's state")
-	default:
-		captured, err = m.fsm.Snapshot()
+	if at.Recovering { // The new history's entries must come after all that the FSM holds.
+		h.View.IndexBase = max(at.Index+h.View.IndexBase, m.holds.Index) - at.Index
+		h.View.History = 1 + rand.Uint64N(math.MaxInt64)
 	}
+	holds, replacements := m.holds, m.replacements.Load()
+	end := logEnd{max(m.position.Term+h.View.TermBase, holds.Term), max(at.Index+h.View.IndexBase, holds.Index)}
+	store, err := m.captureFSM(end, &h.View, at.Recovering)
 	if err != nil {
 		return func(io.Writer) error { return err }
 	}
 	return func(w io.Writer) error {
-		meta, state, err := m.store(h.State, &h.View, captured.Persist)
-		captured.Release()
+		stored, err := store()
+		if err != nil {
+			return err
+		}
+		meta, state, err := m.snaps.open(stored)
 		if err != nil {
 			return err
 		}
 		defer state.Close()
-		h.State.Size = meta.Size
-		return writeSnapshot(w, h, state)
+		// A store that is kept in the FSM's own files opens the state as it is by now, and gives the index of that.
+		h.State = stateInfo{Index: max(meta.Index, holds.Index), Term: end.Term, Size: meta.Size}
+		if meta.Index > end.Index {
+			h.State.Term = max(end.Term, meta.Term)
+		} else if meta.Index < end.Index {
+			h.State.Term = holds.Term
+		}
+		if err := writeSnapshot(w, h, state); err != nil || m.replacements.Load() == replacements {
+			return err
+		}
+		return errRestoring
 	}
+}
+
+var errRestoring = errors.New("a Restore is under way")
+
+// captureFSM captures the FSM's state, and returns a function that puts it into the snapshot store.
+func (m *machine) captureFSM(end logEnd, v *view, recovering bool) (store func() (*raft.SnapshotMeta, error), err error) {
+	switch {
+	case m.tried && recovering:
+		return nil, errors.New("a Restore has lost its quorum; restart this server, and recover again")
+	case m.tried || m.upload.file != nil && !recovering: // A recovery ends the term, and with it the upload.
+		return nil, errRestoring
+	case recovering: // If the recovery is interrupted, its last entries may never be committed.
+		if err := m.disown(); err != nil {
+			return nil, err
+		}
+	}
+	captured, err := m.fsm.Snapshot()
+	if err == nil {
+		return func() (*raft.SnapshotMeta, error) {
+			defer captured.Release()
+			return m.snaps.put(end, v, false, captured.Persist)
+		}, nil
+	}
+	// An incremental FSM declines if nothing has changed, and no command can come before a recovery is over.
+	if recovering {
+		if newest, _ := m.snaps.newest(); newest.Index >= max(m.changedAt.Load(), 1) {
+			return func() (*raft.SnapshotMeta, error) { return newest, nil }, nil
+		}
+	}
+	return nil, err
 }
 
 func writeSnapshot(w io.Writer, h snapshotHeader, state io.Reader) error {
@@ -137,40 +178,6 @@ func copyExactly(w io.Writer, state io.Reader, size int64) error {
 	return err
 }
 
-// peerEncoder is a stub of raft.Transport for snapshot stores. They use only EncodePeer, to fill in a field of protocol
-// version 0.
-type peerEncoder struct{ raft.Transport }
-
-func (peerEncoder) EncodePeer(_ raft.ServerID, address raft.ServerAddress) []byte {
-	return []byte(address)
-}
-
-// store puts a snapshot into the snapshot store, and opens it.
-func (m *machine) store(at stateInfo, v *view, persist func(raft.SnapshotSink) error) (*raft.SnapshotMeta, io.ReadCloser, error) {
-	sink, err := m.snaps.Create(raft.SnapshotVersionMax, at.Index, at.Term, raft.Configuration{Servers: v.Servers}, v.ServersIndex, peerEncoder{})
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := persist(sink); err != nil {
-		return nil, nil, errors.Join(err, sink.Cancel())
-	}
-	if err := sink.Close(); err != nil {
-		return nil, nil, err
-	}
-	m.stored.Store(new(sink.ID()))
-	return m.snaps.Open(sink.ID())
-}
-
-// assumeRestored implements NoSnapshotRestoreOnStart. It assumes that the FSM already has the state of the newest
-// snapshot in the snapshot store.
-func (m *machine) assumeRestored() error {
-	list, err := m.snaps.List()
-	if len(list) > 0 {
-		m.assumed = stateInfo{list[0].Index, list[0].Term, list[0].Size}
-	}
-	return err
-}
-
 func (m *machine) Restore(at afloat.Point, from io.Reader) error {
 	defer crashOnPanic()
 	m.upload.discard()
@@ -181,20 +188,14 @@ func (m *machine) Restore(at afloat.Point, from io.Reader) error {
 	}
 	m.pipeline.loseTrack(h.Position.Term)
 	state := io.LimitReader(from, h.State.Size)
-	if at.Recovered && m.assumed != h.State { // The snapshot store's newest may be of the history that was given up.
-		m.assumed = stateInfo{}
-	}
-	switch {
-	case h.State.Index > m.assumed.Index:
-		err = m.install(h.State, &h.View, state)
-	case m.failure.Load() != nil:
-		err = fmt.Errorf("the FSM cannot be emptied, so restart the process: %w", *m.failure.Load())
-	default: // The FSM keeps what it has, which is a prefix of this same log.
-		m.holds = max(m.holds, m.assumed.Index)
-	}
-	if err != nil {
+	if err := m.reach(&h, at.Recovered, state); err != nil {
+		if errors.As(err, new(fsmError)) {
+			m.failure.Store(&err)
+		}
 		return err
 	}
+	m.failure.Store(nil)
+	m.tried = false
 	if _, err := io.Copy(io.Discard, state); err != nil {
 		return err
 	}
@@ -202,35 +203,7 @@ func (m *machine) Restore(at afloat.Point, from io.Reader) error {
 		return err
 	}
 	m.position = h.Position
-	m.assumed = stateInfo{}
 	m.applied.Store(0)
 	m.view.Store(&h.View)
-	return nil
-}
-
-// install replaces the FSM's state. The state goes through the snapshot store, unless that store already has a snapshot
-// that is as new, as after a restart.
-func (m *machine) install(at stateInfo, v *view, state io.Reader) error {
-	list, err := m.snaps.List()
-	if err != nil {
-		return err
-	}
-	if len(list) == 0 || (logEnd{list[0].Term, list[0].Index}).compare(logEnd{at.Term, at.Index}) < 0 {
-		_, stored, err := m.store(at, v, func(sink raft.SnapshotSink) error { return copyExactly(sink, state, at.Size) })
-		if err != nil {
-			return err
-		}
-		defer stored.Close()
-		state = stored
-	} else {
-		m.stored.Store(nil)
-	}
-	if err := m.fsm.Restore(io.NopCloser(state)); err != nil {
-		err = fmt.Errorf("the FSM cannot restore the snapshot of index %d: %w", at.Index, err)
-		m.failure.Store(&err)
-		return err
-	}
-	m.failure.Store(nil)
-	m.holds = at.Index
 	return nil
 }

@@ -42,6 +42,8 @@ type Server struct {
 	Config *raft.Config
 	FSM    raft.FSM
 	Stream raft.StreamLayer
+	// Snapshots, unless nil, returns a snapshot store that takes the place of the stock one.
+	Snapshots func(stock raft.SnapshotStore) raft.SnapshotStore
 	// Options are for Afloat. Start sets Host.Dir.
 	Options hashicorp.Options
 	// RPCsInFlight is for hashicorp/raft's transport. 0 means its default.
@@ -70,9 +72,12 @@ func (l Library) Start(s Server) (_ hashicorp.Node, stop func() error, err error
 	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
 		return nil, nil, err
 	}
-	snaps, err := raft.NewFileSnapshotStore(s.Dir, 2, io.Discard)
-	if err != nil {
+	var snaps raft.SnapshotStore
+	if snaps, err = raft.NewFileSnapshotStore(s.Dir, 2, io.Discard); err != nil {
 		return nil, nil, err
+	}
+	if s.Snapshots != nil {
+		snaps = s.Snapshots(snaps)
 	}
 	var store logStore
 	switch l {
