@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -310,4 +311,49 @@ func TestWithAnAnchorABareMajorityServesAfterPlannedReboots(t *testing.T) {
 		c.start(id)
 	}
 	c.agreeOn("first")
+}
+
+func TestANewLeaderWritesNothingBehindTheProgramsFirstCommand(t *testing.T) {
+	c := onAfloat(t)
+	c.found("a", "b", "c")
+	c.agreeOnServers(voters("a", "b", "c").Servers...)
+	c.must(c.leader().DemoteVoter("nobody", 0, 0).Error()) // The first leader has then recorded the servers.
+	from := c.leader()
+	to := c.all(from)[0]
+	moved := from.LeadershipTransferToServer(to.ID, to.Address)
+	for deadline := time.After(time.Minute); ; {
+		select {
+		case <-deadline:
+			t.Fatal("no change of leader: ", moved.Error())
+		case leads := <-to.LeaderCh():
+			if !leads {
+				continue
+			}
+		}
+		break
+	}
+	first := to.Apply([]byte("x"), 0)
+	c.must(first.Error())
+	follower, later := c.all(to)[0], time.Now().Add(electionTimeout/4)
+	c.eventually("a later heartbeat", func() bool { return follower.LastContact().After(later) })
+	if to.CommitIndex() != first.Index() {
+		t.Errorf("the last command has index %d, and CommitIndex is %d", first.Index(), to.CommitIndex())
+	}
+}
+
+// hastyStream leaves a deadline that has passed on each connection.
+type hastyStream struct{ raft.StreamLayer }
+
+func (s hastyStream) Dial(to raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
+	conn, err := s.StreamLayer.Dial(to, timeout)
+	if err == nil {
+		err = conn.SetDeadline(time.Now())
+	}
+	return conn, err
+}
+
+func TestADeadlineThatTheStreamLayerLeavesHasNoEffect(t *testing.T) {
+	c := onAfloat(t)
+	c.adjust = func(_ *server, parts *either.Server) { parts.Stream = hastyStream{parts.Stream} }
+	c.found("a", "b")
 }

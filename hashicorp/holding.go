@@ -118,7 +118,7 @@ type fsmError struct{ error }
 func (e fsmError) Unwrap() error { return e.error }
 
 func (m *machine) hold(end logEnd) {
-	m.holds, m.loaded = end, true
+	m.holds, m.capturedAt, m.loaded = end, end.Index, true
 	m.changedAt.Store(end.Index)
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -331,4 +332,50 @@ func TestALeaderThatHasTriedARestoreAndCannotCommitItGoesBack(t *testing.T) {
 			c.agreeOn("first", "x")
 		})
 	}
+}
+
+func TestASnapshotNeedsNeitherAQuorumNorANewEntry(t *testing.T) {
+	onBoth(t, func(c *cluster) {
+		var captures atomic.Int64
+		c.adjust = func(s *server, parts *either.Server) { parts.FSM = countingJournal{s.fsm, &captures} }
+		s := c.all(c.found("a", "b", "c"))[0]
+		snapshot := func(want int) {
+			c.Helper()
+			before := captures.Load()
+			meta, state, err := func() (*raft.SnapshotMeta, io.ReadCloser, error) {
+				f := s.Snapshot()
+				c.must(f.Error())
+				return f.Open()
+			}()
+			c.must(err)
+			defer state.Close()
+			var copied journal
+			if c.must(copied.Restore(state)); len(copied.lines) != want || captures.Load() == before {
+				c.Fatalf("the snapshot %+v has %v, after %d captures", meta, copied.lines, captures.Load()-before)
+			}
+		}
+		snapshot(1)
+		snapshot(1)
+		c.write("x")
+		c.agree()
+		others := c.all(s)
+		c.kill(others...)
+		c.eventually("no leader", func() bool { return s.Leader() == "" })
+		snapshot(2)
+		c.restart(s)
+		c.start(others[0].ID)
+		c.write("y")
+		c.agreeOn("first", "x", "y")
+	})
+}
+
+type countingJournal struct {
+	*journal
+	captures *atomic.Int64
+}
+
+func (j countingJournal) Snapshot() (raft.FSMSnapshot, error) {
+	j.captures.Add(1)
+	time.Sleep(2 * time.Millisecond) // The stock store names two snapshots of one index apart by the millisecond.
+	return j.journal.Snapshot()
 }

@@ -114,6 +114,7 @@ func (r *Raft) noteLeader(now leadership) {
 	self := r.config.ID
 	if now.host == self {
 		r.pipeline.lead(now.term)
+		now.opening = r.pipeline.open()
 	} else {
 		r.pipeline.follow(r.config.ElectionTimeout / 2)
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,10 @@ type machine struct {
 	dir    string
 	logger *slog.Logger
 
+	// persisting is held from a capture of the FSM until it is stored, and is taken before mu. mu guards the fields
+	// down to outcomes against snapshotLocally, since Afloat's own calls take turns.
+	persisting, mu sync.Mutex
+
 	position position
 	upload   upload
 	holding  holding
@@ -65,6 +70,8 @@ type machine struct {
 	// entries. No entry up to that index is given to it again. No command is between changedAt and that index.
 	holds     logEnd
 	changedAt atomic.Uint64
+	// capturedAt is the index of the store's newest snapshot, which the next one must not be below.
+	capturedAt uint64
 	// loaded means that holds describes the FSM. used means that this process has given the FSM a snapshot or an entry.
 	loaded, used bool
 	// tried means that the FSM has the state of a Restore that is not committed: see restore.go.
@@ -97,6 +104,12 @@ func newMachine(fsm raft.FSM, conf *raft.Config, snaps raft.SnapshotStore, l *pi
 	return m
 }
 
+func (m *machine) close() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.upload.discard()
+}
+
 // crashOnPanic lets a panic of the FSM end the process, as it does under hashicorp/raft.
 // Afloat would recover, and replay the log into the same FSM, which may be left with half a command or a held lock.
 func crashOnPanic() {
@@ -108,6 +121,8 @@ func crashOnPanic() {
 }
 
 func (m *machine) Apply(batch []*afloat.Command) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	defer crashOnPanic()
 	for _, entry := range batch {
 		if entry.Term != m.position.Term {

@@ -191,7 +191,7 @@ func (c change) run(prevIndex uint64, steps func(change) error) (index uint64, e
 // catchUp brings the list of servers in the log up to date with Afloat's membership. The first leader also adds the
 // non-voters of the bootstrap's configuration.
 func (c change) catchUp() error {
-	if err := c.pipeline.add(command{op: opBarrier, term: c.term}, 0).Error(); err != nil {
+	if err := c.settle(); err != nil {
 		return err
 	}
 	if v := c.machine.view.Load(); v.ServersIndex == 0 {
@@ -206,6 +206,14 @@ func (c change) catchUp() error {
 		}
 	}
 	return c.record(c.members())
+}
+
+// settle waits until the machine has all earlier entries. The first time in a term, it needs no new barrier for that.
+func (c change) settle() error {
+	if l := c.leader.Load(); c.caughtUpIn.Load() != c.term && l.term == c.term && l.opening != nil && l.opening.Error() == nil {
+		return c.VerifyLeader().Error()
+	}
+	return c.pipeline.add(command{op: opBarrier, term: c.term}, 0).Error()
 }
 
 func (c change) record(servers []raft.Server) error {

@@ -90,23 +90,47 @@ func (l *pipeline) awaits(term, seq uint64) bool {
 
 // queue is add for a command that has its share of the window.
 func (l *pipeline) queue(c command, cost int64) *future {
-	c.unixNanos = time.Now().UnixNano()
-	p := &proposal{future: future{done: make(chan struct{})}, encoded: c.encode(), cost: cost}
+	p := newProposal(c, cost)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.accept(p, c.term)
+	l.send()
+	return &p.future
+}
+
+// open queues a barrier without blocking. A leader calls it before it shows itself as one, so that the barrier comes
+// before the program's first command. A program may wait for its FSM to reach CommitIndex, and no FSM gets a barrier.
+func (l *pipeline) open() *future {
+	p := newProposal(command{op: opBarrier}, 0)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.accept(p, 0)
+	go func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.send()
+	}()
+	return &p.future
+}
+
+func newProposal(c command, cost int64) *proposal {
+	c.unixNanos = time.Now().UnixNano()
+	return &proposal{future: future{done: make(chan struct{})}, encoded: c.encode(), cost: cost}
+}
+
+// accept gives a command its number, or refuses it. The caller holds l.mu.
+func (l *pipeline) accept(p *proposal, term uint64) {
 	switch {
 	case l.refusal != nil:
 		l.end(p, l.refusal)
-	case c.term != 0 && c.term != l.term:
+	case term != 0 && term != l.term:
 		l.end(p, raft.ErrNotLeader)
 	default:
 		l.seq++
 		p.seq = l.seq
 		number(p.encoded, l.term, p.seq)
 		l.pending = append(l.pending, p)
-		l.send()
 	}
-	return &p.future
 }
 
 // within is context.WithTimeout, but takes 0 for no limit.

@@ -63,6 +63,7 @@ type Raft struct {
 	caughtUpIn   atomic.Uint64
 	transferring atomic.Bool
 	restoring    sync.Mutex
+	snapshotting sync.Mutex
 	// servers has every member that this server has heard of, as a map from afloat.HostID to raft.Server.
 	servers     sync.Map
 	lastContact atomic.Pointer[time.Time]
@@ -77,6 +78,8 @@ type Raft struct {
 type leadership struct {
 	host afloat.HostID
 	term uint64
+	// opening is the barrier with which this server has begun its term, if it leads.
+	opening *future
 }
 
 // NewRaft starts a server, and returns once the FSM has been given the last snapshot. Shutdown closes the stream layer.
@@ -93,7 +96,12 @@ func NewRaft(conf *raft.Config, fsm raft.FSM, snaps raft.SnapshotStore, stream r
 	r.lastContact.Store(&time.Time{})
 	r.observers.init()
 	r.network = newNetwork(stream, r.self.ID)
-	r.pipeline = newPipeline(func(req afloat.Request, done func(afloat.Result, error)) { r.group.Submit(req, done) })
+	started := make(chan struct{}) // A sole voter may lead before Start returns.
+	r.pipeline = newPipeline(func(req afloat.Request, done func(afloat.Result, error)) {
+		if <-started; r.group != nil {
+			r.group.Submit(req, done)
+		}
+	})
 	err := r.configure(options.Host)
 	if err != nil {
 		return nil, err
@@ -104,10 +112,12 @@ func NewRaft(conf *raft.Config, fsm raft.FSM, snaps raft.SnapshotStore, stream r
 	}
 	r.bootstrap.over, _ = HasExistingState(r.config) // Only a stopped store shows that it was removed. Start reports what is wrong with one.
 	r.machine.isNew = !r.bootstrap.over
-	if r.host, err = afloat.Start(r.config); err != nil {
+	if r.host, err = afloat.Start(r.config); err == nil {
+		r.group = r.host.Group(groupID)
+	}
+	if close(started); err != nil {
 		return nil, err
 	}
-	r.group = r.host.Group(groupID)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	if err := r.load(options.Import); err != nil {
 		r.stop()
@@ -130,11 +140,11 @@ func (r *Raft) configure(c afloat.Config) error {
 	c.Kinds = []afloat.Kind{{
 		Name: kindName, MinProtocol: protocolLevel, ApplyAtOnce: true, ReuseData: true,
 		New:   func(afloat.GroupID) afloat.StateMachine { return r.machine },
-		Close: func(afloat.StateMachine, bool) { r.machine.upload.discard() },
+		Close: func(afloat.StateMachine, bool) { r.machine.close() },
 	}}
 	theirs := c.Events
 	c.Events.Leader = func(group afloat.GroupID, leader afloat.HostID, term uint64) {
-		r.noteLeader(leadership{leader, term})
+		r.noteLeader(leadership{host: leader, term: term})
 		if theirs.Leader != nil {
 			theirs.Leader(group, leader, term)
 		}
@@ -186,6 +196,8 @@ func (r *Raft) run() {
 	r.pipeline.shutDown()
 	err := r.host.Close()
 	background.Wait()
+	r.snapshotting.Lock() // The FSM is not called after the shutdown.
+	defer r.snapshotting.Unlock()
 	r.stopped.finish(errors.Join(r.host.Err(), err))
 }
 

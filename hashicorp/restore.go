@@ -46,7 +46,7 @@ func (r *Raft) Restore(meta *raft.SnapshotMeta, state io.Reader, timeout time.Du
 	if st, err := r.group.Status(r.ctx); err != nil {
 		return r.translate(err)
 	} else if st.Snapshot <= 1 {
-		if err := r.Snapshot().Error(); err != nil && r.machine.changedAt.Load() > 0 {
+		if err := r.snapshotGroup(); err != nil && r.machine.changedAt.Load() > 0 {
 			return fmt.Errorf("nothing was restored, since the present state cannot be saved first: %w", err)
 		}
 	}

@@ -34,26 +34,52 @@ type stateInfo struct {
 	Size        int64
 }
 
-// Snapshot takes a snapshot on this server, and drops the log that it covers.
+// Snapshot takes a snapshot on this server. If it hears from a leader, it also drops the log that the snapshot covers.
 func (r *Raft) Snapshot() raft.SnapshotFuture {
 	f := &snapshotFuture{future: newFuture(), snaps: r.machine.snaps}
-	failure, taken := r.machine.nextFailedSnapshot.Load(), make(chan error, 1)
-	ctx, cancel := context.WithCancel(r.ctx)
-	go func() { taken <- r.translate(r.group.Snapshot(ctx)) }()
 	go func() {
-		defer cancel()
-		var err error
-		select {
-		case err = <-taken:
-		case <-failure.done: // Afloat goes on trying, but the caller expects to hear of this attempt.
-			err = failure.err
+		r.snapshotting.Lock()
+		defer r.snapshotting.Unlock()
+		before, err := f.snaps.stored.Load(), r.ctx.Err()
+		if err == nil && r.leader.Load().host != 0 {
+			err = r.snapshotGroup()
 		}
-		if f.stored = f.snaps.stored.Load(); errors.Is(err, afloat.ErrNoReplica) || err == nil && f.stored == nil {
-			err = raft.ErrNothingNewToSnapshot
+		// Afloat takes no snapshot without a quorum, or without a new entry.
+		if f.stored = f.snaps.stored.Load(); err == nil && f.stored == before || errors.Is(err, afloat.ErrUnavailable) || errors.Is(err, afloat.ErrNoReplica) {
+			f.stored, err = r.machine.snapshotLocally()
 		}
-		f.finish(err)
+		f.finish(r.translate(err))
 	}()
 	return f
+}
+
+// snapshotGroup has Afloat take a snapshot of all that is committed.
+func (r *Raft) snapshotGroup() error {
+	failure, taken := r.machine.nextFailedSnapshot.Load(), make(chan error, 1)
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	go func() { taken <- r.group.Snapshot(ctx) }()
+	select {
+	case err := <-taken:
+		return err
+	case <-failure.done: // Afloat goes on trying, but the caller expects to hear of this attempt.
+		return failure.err
+	}
+}
+
+// snapshotLocally puts the FSM's state into the snapshot store, and not into Afloat's.
+func (m *machine) snapshotLocally() (*raft.SnapshotMeta, error) {
+	m.persisting.Lock()
+	defer m.persisting.Unlock()
+	m.mu.Lock()
+	store, err := func() (*raft.SnapshotMeta, error) { return nil, raft.ErrNothingNewToSnapshot }, error(nil)
+	if m.loaded && m.holds.Index > 0 {
+		store, err = m.captureFSM(logEnd{m.holds.Term, max(m.holds.Index, m.capturedAt)}, m.view.Load(), math.MaxUint64)
+	}
+	if m.mu.Unlock(); err != nil {
+		return nil, err
+	}
+	return store()
 }
 
 type snapshotFuture struct {
@@ -86,10 +112,16 @@ func (r *Raft) snapshotPeriodically() {
 
 func (m *machine) Snapshot(at afloat.Point) func(io.Writer) error {
 	defer crashOnPanic()
+	if !m.persisting.TryLock() { // Waiting would hold up the replica, and Afloat tries again.
+		return func(io.Writer) error { return errors.New("another snapshot is being taken") }
+	}
+	m.mu.Lock()
 	write := m.capture(at)
+	m.mu.Unlock()
 	return func(w io.Writer) error {
 		defer crashOnPanic()
 		err := write(w)
+		m.persisting.Unlock()
 		if err != nil {
 			m.nextFailedSnapshot.Swap(newFuture()).finish(err)
 		}
@@ -98,16 +130,27 @@ func (m *machine) Snapshot(at afloat.Point) func(io.Writer) error {
 }
 
 func (m *machine) capture(at afloat.Point) func(io.Writer) error {
-	h := snapshotHeader{View: *m.view.Load(), Position: m.position}
-	if at.Recovering { // The new history's entries must come after all that the FSM holds.
-		h.View.IndexBase = max(at.Index+h.View.IndexBase, m.holds.Index) - at.Index
+	h, enough := snapshotHeader{View: *m.view.Load(), Position: m.position}, m.holds.Index
+	fail := func(err error) func(io.Writer) error { return func(io.Writer) error { return err } }
+	switch {
+	case !at.Recovering && m.upload.file != nil: // A recovery ends the term, and with it the upload.
+		return fail(errRestoring)
+	case at.Recovering && m.tried:
+		return fail(errors.New("a Restore has lost its quorum; restart this server, and recover again"))
+	case at.Recovering:
+		if err := m.disown(); err != nil { // If the recovery is interrupted, its last entries may never be committed.
+			return fail(err)
+		}
+		// The new history records its own servers, and its entries must come after all that the FSM holds.
+		enough = m.changedAt.Load()
+		h.View.IndexBase = max(at.Index+h.View.IndexBase, m.holds.Index, m.capturedAt) - at.Index
 		h.View.History = 1 + rand.Uint64N(math.MaxInt64)
 	}
 	holds, replacements := m.holds, m.replacements.Load()
-	end := logEnd{max(m.position.Term+h.View.TermBase, holds.Term), max(at.Index+h.View.IndexBase, holds.Index)}
-	store, err := m.captureFSM(end, &h.View, at.Recovering)
+	end := logEnd{max(m.position.Term+h.View.TermBase, holds.Term), max(at.Index+h.View.IndexBase, holds.Index, m.capturedAt)}
+	store, err := m.captureFSM(end, &h.View, enough)
 	if err != nil {
-		return func(io.Writer) error { return err }
+		return fail(err)
 	}
 	return func(w io.Writer) error {
 		stored, err := store()
@@ -135,32 +178,26 @@ func (m *machine) capture(at afloat.Point) func(io.Writer) error {
 
 var errRestoring = errors.New("a Restore is under way")
 
-// captureFSM captures the FSM's state, and returns a function that puts it into the snapshot store.
-func (m *machine) captureFSM(end logEnd, v *view, recovering bool) (store func() (*raft.SnapshotMeta, error), err error) {
-	switch {
-	case m.tried && recovering:
-		return nil, errors.New("a Restore has lost its quorum; restart this server, and recover again")
-	case m.tried || m.upload.file != nil && !recovering: // A recovery ends the term, and with it the upload.
+// captureFSM captures the FSM's state, and returns a function that puts it into the snapshot store. An incremental FSM
+// declines if nothing has changed. The function then returns the store's newest snapshot, if its index is enough.
+func (m *machine) captureFSM(end logEnd, v *view, enough uint64) (store func() (*raft.SnapshotMeta, error), err error) {
+	if m.tried {
 		return nil, errRestoring
-	case recovering: // If the recovery is interrupted, its last entries may never be committed.
-		if err := m.disown(); err != nil {
-			return nil, err
-		}
 	}
-	captured, err := m.fsm.Snapshot()
-	if err == nil {
+	captured, declined := m.fsm.Snapshot()
+	if declined != nil {
 		return func() (*raft.SnapshotMeta, error) {
-			defer captured.Release()
-			return m.snaps.put(end, v, false, captured.Persist)
+			if newest, _ := m.snaps.newest(); newest.Index >= max(enough, 1) {
+				return newest, nil
+			}
+			return nil, declined
 		}, nil
 	}
-	// An incremental FSM declines if nothing has changed, and no command can come before a recovery is over.
-	if recovering {
-		if newest, _ := m.snaps.newest(); newest.Index >= max(m.changedAt.Load(), 1) {
-			return func() (*raft.SnapshotMeta, error) { return newest, nil }, nil
-		}
-	}
-	return nil, err
+	m.capturedAt = end.Index
+	return func() (*raft.SnapshotMeta, error) {
+		defer captured.Release()
+		return m.snaps.put(end, v, false, captured.Persist)
+	}, nil
 }
 
 func writeSnapshot(w io.Writer, h snapshotHeader, state io.Reader) error {
@@ -179,6 +216,10 @@ func copyExactly(w io.Writer, state io.Reader, size int64) error {
 }
 
 func (m *machine) Restore(at afloat.Point, from io.Reader) error {
+	m.persisting.Lock()
+	defer m.persisting.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	defer crashOnPanic()
 	m.upload.discard()
 	m.logs, m.outcomes = nil, nil

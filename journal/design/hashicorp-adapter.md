@@ -33,7 +33,7 @@ and after a restart cannot read a segment whose end it has cut off. raft-boltdb 
 
 ## Snapshots
 
-The snapshot store could be the machine's own disk, which would save a copy. But it has no place for a stamp, and cannot set anything aside. So Afloat's store keeps the copy that counts.
+The snapshot store could be the machine's own disk, which would save a copy. But it has no place for a stamp, and cannot set anything aside. So Afloat's store keeps the copy that peers get. [A later decision](hashicorp-what-the-fsm-holds.md) says which copy the FSM gets.
 
 ## Speed
 
