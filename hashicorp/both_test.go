@@ -60,6 +60,17 @@ func TestAFutureHasTheResponseAndTheIndex(t *testing.T) {
 	})
 }
 
+func TestIndexesTermAndConfigurationOutlastAShutdown(t *testing.T) {
+	onBoth(t, func(c *cluster) {
+		s := c.found("a")
+		index, term := c.write("x").Index(), s.CurrentTerm()
+		c.kill(s)
+		if min(s.LastIndex(), s.AppliedIndex()) < index || s.CurrentTerm() != term || len(s.GetConfiguration().Configuration().Servers) != 1 {
+			c.Error(s.Stats())
+		}
+	})
+}
+
 func TestCommandsOfAnySizeRunInTheOrderOfTheirCalls(t *testing.T) {
 	onBoth(t, func(c *cluster) {
 		leader, want := c.found("a", "b", "c"), []string{"first"}

@@ -67,6 +67,7 @@ type Raft struct {
 	// servers has every member that this server has heard of, as a map from afloat.HostID to raft.Server.
 	servers     sync.Map
 	lastContact atomic.Pointer[time.Time]
+	lastStatus  atomic.Pointer[afloat.GroupStatus]
 
 	// ctx ends when the shutdown begins. stopped finishes when the shutdown is complete.
 	ctx     context.Context
@@ -194,6 +195,7 @@ func (r *Raft) run() {
 		r.stop()
 	}
 	r.pipeline.shutDown()
+	r.lastStatus.Store(new(r.askStatus(context.WithoutCancel(r.ctx))))
 	err := r.host.Close()
 	background.Wait()
 	r.snapshotting.Lock() // The FSM is not called after the shutdown.

@@ -1,6 +1,7 @@
 package hashicorp
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -10,9 +11,17 @@ import (
 )
 
 // status returns the replica's status with the application's indexes and terms. It is zero while there is no replica.
+// After a shutdown it is the last one.
 func (r *Raft) status() afloat.GroupStatus {
+	if last := r.lastStatus.Load(); last != nil {
+		return *last
+	}
+	return r.askStatus(r.ctx)
+}
+
+func (r *Raft) askStatus(ctx context.Context) afloat.GroupStatus {
 	v, applied := r.machine.view.Load(), r.machine.applied.Load() // A base that is read first is never too high.
-	st, err := r.group.Status(r.ctx)
+	st, err := r.group.Status(ctx)
 	if err != nil {
 		return afloat.GroupStatus{}
 	}
