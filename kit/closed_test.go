@@ -225,3 +225,22 @@ func TestAFleetTellsItsOperatorOfTheMessagesThatARecoveryHasStopped(t *testing.T
 	}
 	h.await("the message has arrived", func() bool { return must(client.Undelivered(h.ctx)) == 0 })
 }
+
+func TestAMessageSentAfterARecoveryArrivesThoughTheClocksHaveGoneBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, ada, bob := newStepped(t, newScripted(1, 0)), keyIn(1, sandboxGroups), keyIn(2, sandboxGroups)
+		recoverIt := d.survivorOf(1)
+		d.setClocks(time.Hour)
+		must(d.scripted.run.Do(t.Context(), d.Client(), ada, "lost", []Step{{"send", bob, 0}}))
+		d.deliver()
+		d.setClocks(-time.Hour)
+		recoverIt()
+		letMoversFinish()
+		d.reopenAll()
+		must(d.scripted.run.Do(t.Context(), d.Client(), ada, "new", []Step{{"send", bob, 0}}))
+		d.Advance(0)
+		if got := must(d.show.Ask(t.Context(), d.Client(), bob, struct{}{})); got.Received[ada] != 2 {
+			t.Fatalf("bob has received %v", got.Received)
+		}
+	})
+}

@@ -161,6 +161,11 @@ func (f hostFleet) Now(ctx context.Context, group afloat.GroupID) (time.Time, er
 	return f.host.Group(group).Now(ctx)
 }
 
+func (f hostFleet) WriteAt(ctx context.Context, group afloat.GroupID, entry []byte, at time.Time) ([]byte, error) {
+	res, err := f.host.Group(group).DoAt(ctx, afloat.Request{Command: entry, Frees: true}, at)
+	return res.Data, err
+}
+
 // Client returns a client that reaches every key through this host.
 func (h *Host) Client() *Client { return h.client }
 

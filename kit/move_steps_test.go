@@ -37,7 +37,7 @@ func newStepped(t *testing.T, s scripted) *stepped {
 	for group := range d.fleet.machines {
 		d.mover.SetLeads(group, true)
 	}
-	d.running.Go(func() { d.mover.Run(ctx, movingGroups{steppedWay{d.fleet, d}}) })
+	d.running.Go(func() { d.runMover(ctx, steppedWay{d.fleet, d}) })
 	d.running.Go(func() { d.courier.Run(ctx, d.fleet) })
 	return d
 }

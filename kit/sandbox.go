@@ -130,11 +130,21 @@ func (f *memoryFleet) Write(_ context.Context, group afloat.GroupID, req afloat.
 	return f.apply(group, bytes.Clone(req.Command)), nil
 }
 
-// apply applies one entry to a group. It panics on an error that would stop a real replica, since nothing would restart
-// this one.
+func (f *memoryFleet) WriteAt(_ context.Context, group afloat.GroupID, entry []byte, at time.Time) ([]byte, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.applyAt(group, entry, at), nil
+}
+
 func (f *memoryFleet) apply(group afloat.GroupID, entry []byte) []byte {
+	return f.applyAt(group, entry, f.now)
+}
+
+// applyAt applies one entry to a group. It panics on an error that would stop a real replica, since nothing would
+// restart this one.
+func (f *memoryFleet) applyAt(group afloat.GroupID, entry []byte, at time.Time) []byte {
 	defer f.applied.Broadcast()
-	c := &afloat.Command{Time: f.now, Level: f.level, Stamp: afloat.Stamp{1}, Data: entry}
+	c := &afloat.Command{Time: at, Level: f.level, Stamp: afloat.Stamp{1}, Data: entry}
 	err := f.machines[group].Apply([]*afloat.Command{c})
 	return must(c.Result, err)
 }

@@ -67,7 +67,7 @@ func (p *pair) take(group afloat.GroupID, e entry) State {
 
 func (p *pair) settle(group afloat.GroupID, now time.Time) {
 	p.t.Helper()
-	if _, _, err := (&writer{groups: p}).settle(p.t.Context(), group, now); err != nil {
+	if _, _, err := (&writer{groups: p}).settle(p.t.Context(), group, now, nil); err != nil {
 		p.t.Fatal(err)
 	}
 }

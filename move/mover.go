@@ -35,6 +35,11 @@ const (
 // that they no longer own. The only thing in it that safety depends on is the order of the steps in an attempt. It is
 // safe for concurrent use.
 type Mover struct {
+	// BeforeSettling, unless nil, is called for a recovered group that holds its messages ([HoldMessages]), before the
+	// group serves again. all has the service's groups. If it fails, it is called again later. Set it before
+	// [Mover.Run].
+	BeforeSettling func(ctx context.Context, recovered afloat.GroupID, all Layout) error
+
 	log     *slog.Logger
 	running sync.WaitGroup
 
@@ -158,7 +163,7 @@ func (m *Mover) work(ctx context.Context, r *Replica) {
 
 func (m *Mover) settle(ctx context.Context, group afloat.GroupID) {
 	w := writer{groups: m.groups}
-	switch before, after, err := w.settle(ctx, group, time.Now()); {
+	switch before, after, err := w.settle(ctx, group, time.Now(), m.BeforeSettling); {
 	case err == nil && before.InDoubt:
 		m.log.Warn("a recovered group has learned which slots are its own", "group", group, "had", before.Owned, "has", after.Owned, "closed", after.Closed)
 	case err != nil && ctx.Err() == nil:

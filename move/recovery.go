@@ -148,8 +148,10 @@ func (s *State) reclaim(self afloat.GroupID, e *entry) verdict {
 
 // settle finds out which slots belong to a group after its forced recovery. It first decides the unfinished moves, and
 // then gathers the moves that all groups know of. It returns the group's state before and after. Every group of the
-// service must answer, since any of them might have the slots.
-func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time) (before, after State, _ error) {
+// service must answer, since any of them might have the slots. prepare is [Mover.BeforeSettling].
+func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time,
+	prepare func(context.Context, afloat.GroupID, Layout) error,
+) (before, after State, _ error) {
 	slots, err := w.groups.Map(ctx)
 	if err != nil {
 		return before, after, err
@@ -176,6 +178,9 @@ func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time)
 	floor := layout.nextFloor(now)
 	if err == nil {
 		err = w.raiseFloors(ctx, o, layout, floor)
+	}
+	if err == nil && prepare != nil && before.HoldsMessages { // A further recovery that loses this also voids the settle step.
+		err = prepare(ctx, self, layout)
 	}
 	if err != nil {
 		return before, after, err

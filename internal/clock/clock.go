@@ -1,185 +1,288 @@
-// Package clock provides a wall-clock time that one host's wrong clock cannot move far.
+// Package clock provides a time that hosts agree on, and that neither one wrong clock nor a short jump of many can move.
 //
-// A host asks a group's voters what their wall clocks show, and takes the median of a majority. It asks only when
-// somebody wants the time, and all of its groups share the answers. Between questions it extrapolates with its own
-// monotonic clock, but for two election timeouts at most. So a monotonic clock that runs fast or jumps puts the time
-// ahead by no more than that.
+// Each host carries the last agreed time on its monotonic clock, and tells it to the others beside its wall clock. The
+// time is the one that most hosts carry. It follows the median of the wall clocks in steps of up to an election timeout,
+// and a larger step only once the wall clocks have insisted on it for an hour. If nobody carries a time, as after a
+// blackout, the wall clocks decide at once. agree.go has these rules.
+//
+// A host asks a few others, and the voters of the group that wants the time. All of its groups share the answers. It
+// uses an answer for two election timeouts at most, so a monotonic clock that runs fast or jumps puts the time ahead by
+// no more than that.
 //
 // The time is only ever written into commands. No decision of Raft depends on it.
 package clock
 
 import (
-	"errors"
-	"fmt"
+	"cmp"
+	"hash/maphash"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/status"
 )
 
-// asksPerTimeout is how often a peer is asked in an election timeout, while the time is in demand.
-const asksPerTimeout = 4
+const (
+	// asksPerTimeout is how often a peer is asked in an election timeout, while the time is in demand.
+	asksPerTimeout = 4
+	// panelSize is how many other hosts are asked besides a group's voters.
+	panelSize = 6
+	// renewal is how often an idle host renews the time that it carries.
+	renewal = time.Minute
+	// patience is how long most wall clocks must show another time before they are followed. That mends a time that was
+	// wrong from the start, and one that has stood still with all of the machines.
+	patience = time.Hour
+)
 
-var errTooFew = errors.New("no majority of the voters has told the time")
-
-// reading is what a wall clock showed, at some moment between two values of this host's monotonic clock.
-type reading struct {
-	wall                time.Time
-	askedAt, answeredAt time.Duration
+// Options are what a [Host] needs.
+type Options struct {
+	ElectionTimeout time.Duration
+	// Wall reads the host's wall clock.
+	Wall func() time.Time
+	// Ask puts a question to a peer, and does not block. The answer, if one comes, goes to [Host.Heard].
+	Ask func(peer backend.HostID, askedAt time.Duration)
+	// Peers returns a new list of all other hosts of the cluster.
+	Peers func() []backend.HostID
+	// Stopped is closed when nobody needs the time any more.
+	Stopped <-chan struct{}
 }
 
-func (r reading) at(now time.Duration) time.Time { return r.wall.Add(now - r.answeredAt) }
+// agreement is an agreed time, and this host's monotonic clock at that time.
+type agreement struct {
+	time    time.Time
+	takenAt time.Duration
+}
 
-// Host has what one host knows of its peers' clocks. It is safe for concurrent use.
+func (a agreement) at(now time.Duration) time.Time { return a.time.Add(now - a.takenAt) }
+
+// peer is what a host knows of another's clocks. Its durations are values of the host's own monotonic clock.
+type peer struct {
+	// askedAt is when it was last asked. It has been asked without a pause since askedSince.
+	askedAt, askedSince time.Duration
+	// shown is its latest answer, which is to the question put at questionAt, and has arrived at answeredAt.
+	shown                  Shown
+	questionAt, answeredAt time.Duration
+}
+
+// Host has what one host knows of the time. It is safe for concurrent use.
 type Host struct {
-	self    backend.HostID
+	options Options
 	timeout time.Duration
-	wall    func() time.Time
-	ask     func(peer backend.HostID, askedAt time.Duration)
 	start   time.Time
+	seed    maphash.Seed
+	keeping sync.Once
 
-	mu       sync.Mutex
-	readings map[backend.HostID]reading
-	askedAt  map[backend.HostID]time.Duration
-	// news is closed, and replaced, whenever a reading arrives.
+	mu    sync.Mutex
+	peers map[backend.HostID]*peer
+	// news is closed, and replaced, whenever an answer arrives.
 	news chan struct{}
+	// carried is zero until this host has agreed on a time with others.
+	carried agreement
+	// off says which wall clocks disagree with the carried time. Most have been ahead by off.MostAhead since offSince.
+	off      status.Clocks
+	offSince time.Duration
 }
 
-// NewHost returns a Host that calls ask to put a question to a peer. The answer, if one comes, goes to [Host.Heard].
-func NewHost(self backend.HostID, electionTimeout time.Duration, wall func() time.Time, ask func(backend.HostID, time.Duration)) *Host {
+// NewHost returns a Host that carries no time yet.
+func NewHost(o Options) *Host {
 	return &Host{
-		self: self, timeout: electionTimeout, wall: wall, ask: ask, start: time.Now(),
-		readings: map[backend.HostID]reading{}, askedAt: map[backend.HostID]time.Duration{}, news: make(chan struct{}),
+		options: o, timeout: o.ElectionTimeout, start: time.Now(), seed: maphash.MakeSeed(),
+		peers: map[backend.HostID]*peer{}, news: make(chan struct{}),
 	}
 }
 
 func (h *Host) now() time.Duration { return time.Since(h.start) }
 
-// Heard takes a peer's answer to the question that was put at askedAt.
-func (h *Host) Heard(peer backend.HostID, askedAt time.Duration, wall time.Time) {
+// Tell returns the answer to a peer's question. A host that is asked begins to carry the time too, so that the time
+// outlives the asker.
+func (h *Host) Tell() Shown {
+	h.Keep()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if last, asked := h.askedAt[peer]; asked && askedAt <= last && askedAt >= h.readings[peer].askedAt {
-		h.readings[peer] = reading{wall, askedAt, h.now()}
+	return h.own(h.now())
+}
+
+func (h *Host) own(now time.Duration) Shown {
+	shown := Shown{Wall: h.options.Wall().Round(0)}
+	if !h.carried.time.IsZero() {
+		shown.Carried = h.carried.at(now)
+	}
+	return shown
+}
+
+// Heard takes a peer's answer to the question that was put at askedAt.
+func (h *Host) Heard(from backend.HostID, askedAt time.Duration, shown Shown) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if p := h.peers[from]; p != nil && p.questionAt <= askedAt && askedAt <= p.askedAt {
+		p.shown, p.questionAt, p.answeredAt = shown, askedAt, h.now()
 		close(h.news)
 		h.news = make(chan struct{})
 	}
 }
 
-// poll returns what the voters' clocks show now, as far as that is known, and asks those that are due.
-func (h *Host) poll(voters []backend.HostID) (shown []time.Time, now time.Duration, news <-chan struct{}) {
+// Status says which wall clocks disagree with the agreed time.
+func (h *Host) Status() status.Clocks {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now = h.now()
-	for _, voter := range voters {
-		if voter == h.self {
-			shown = append(shown, h.wall().Round(0))
-			continue
-		}
-		if r, heard := h.readings[voter]; heard && now-r.askedAt < h.timeout {
-			shown = append(shown, r.at(now))
-		}
-		if last, asked := h.askedAt[voter]; !asked || now-last >= h.timeout/asksPerTimeout {
-			h.askedAt[voter] = now
-			h.ask(voter, now)
-		}
+	off := h.off
+	if off.MostAhead != 0 {
+		off.FollowsIn = max(h.offSince+patience-h.now(), 0)
 	}
-	return shown, now, h.news
+	return off
 }
 
-// consult polls the voters until their clocks yield an agreed time, for two election timeouts at most.
-func (h *Host) consult(voters []backend.HostID, stop <-chan struct{}) (reading, error) {
+// Keep has the host agree on the time now, and again every minute, until it stops. Further calls do nothing.
+func (h *Host) Keep() { h.keeping.Do(func() { go h.keep() }) }
+
+func (h *Host) keep() {
+	for retry := h.timeout / asksPerTimeout; ; {
+		pause, panel := renewal, h.panel()
+		// Nobody waits for this time, so a few wall clocks need not settle it for all.
+		_, err := h.consult(panel, inquiry{leastWalls: (len(panel)+1)/2 + 1, hearsAll: true})
+		if err != nil {
+			pause, retry = retry, min(2*retry, 8*h.timeout)
+		} else if retry = h.timeout; h.Status() != (status.Clocks{}) {
+			pause = 2 * h.timeout // Status should soon show that the clocks have been put right.
+		}
+		select {
+		case <-h.options.Stopped:
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+// panel returns the peers that this host asks. Each host picks its own at random, so that they span the zones.
+func (h *Host) panel() []backend.HostID {
+	peers := h.options.Peers()
+	if len(peers) > panelSize {
+		slices.SortFunc(peers, func(a, b backend.HostID) int {
+			return cmp.Compare(maphash.Comparable(h.seed, a), maphash.Comparable(h.seed, b))
+		})
+	}
+	return peers[:min(len(peers), panelSize)]
+}
+
+// timeFor returns the time for a group with these other voters.
+func (h *Host) timeFor(voters []backend.HostID) (agreement, error) {
+	h.Keep()
+	asked := slices.Compact(slices.Sorted(slices.Values(append(h.panel(), voters...))))
+	if len(asked) == 0 { // This host is the whole cluster. No other has confirmed its time, so it does not carry it.
+		return agreement{h.options.Wall().Round(0).UTC(), h.now()}, nil
+	}
+	return h.consult(asked, inquiry{soleVoter: len(voters) == 0})
+}
+
+// inquiry says which answers are enough for a time.
+type inquiry struct {
+	// leastWalls is how many hosts must answer if none carries a time. Fewer than two are never enough.
+	leastWalls int
+	// hearsAll waits for every peer that may yet answer, even if the others could not be outvoted.
+	hearsAll bool
+	// soleVoter lets this host do without any answer, if its own two clocks agree.
+	soleVoter bool
+}
+
+// consult asks some peers until their answers yield a time, for two election timeouts at most.
+func (h *Host) consult(asked []backend.HostID, q inquiry) (agreement, error) {
+	if len(asked) == 0 {
+		return agreement{}, errTooFew
+	}
 	again := time.NewTicker(h.timeout / asksPerTimeout)
 	defer again.Stop()
-	for deadline := h.now() + 2*h.timeout; ; {
-		shown, now, news := h.poll(voters)
-		wall, err := agree(shown, len(voters), h.timeout)
+	for deadline := time.Duration(0); ; {
+		h.mu.Lock()
+		now, news := h.now(), h.news
+		deadline = cmp.Or(deadline, now+2*h.timeout)
+		answers, awaited := h.poll(asked, now)
+		agreed, err := h.decide(answers, awaited, q, now)
+		h.mu.Unlock()
 		if err == nil || now >= deadline {
-			return reading{wall, now, now}, err
+			return agreement{agreed, now}, err
 		}
 		select {
 		case <-news:
 		case <-again.C:
-		case <-stop:
-			return reading{}, err
+		case <-h.options.Stopped:
+			return agreement{}, err
 		}
 	}
 }
 
-// agree picks the median of the times in shown, which must come from a majority of the voters. If at most one clock is
-// wrong, the median of three or more lies between two that are right. With only two clocks, nobody can tell which is
-// right, so they must be within the tolerance of each other.
-func agree(shown []time.Time, voters int, tolerance time.Duration) (time.Time, error) {
-	if len(shown) <= voters/2 {
-		return time.Time{}, errTooFew
+// poll returns what the clocks of this host and of some peers show now, as far as that is known, and asks the peers that
+// are due. awaited counts those that have not answered, and may yet.
+func (h *Host) poll(asked []backend.HostID, now time.Duration) (answers tally, awaited int) {
+	answers = tally{append(make([]Shown, 0, 1+len(asked)), h.own(now)), h.timeout}
+	wait := h.timeout
+	if h.carried.time.IsZero() { // This host's connections may be new, and it must not miss one that carries the time.
+		wait *= 2
 	}
-	slices.SortFunc(shown, time.Time.Compare)
-	if len(shown) == 2 && shown[1].Sub(shown[0]) > tolerance {
-		return time.Time{}, fmt.Errorf("only two voters tell the time, and their clocks are %v apart; set the wrong one, or start a third voter",
-			shown[1].Sub(shown[0]).Round(time.Millisecond))
+	for _, id := range asked {
+		p, known := h.peers[id]
+		if !known {
+			p = new(peer)
+			h.peers[id] = p
+		}
+		if !known || now-p.askedAt > h.timeout {
+			p.askedSince = now
+		}
+		if !known || now-p.askedAt >= h.timeout/asksPerTimeout {
+			p.askedAt = now
+			h.options.Ask(id, now)
+		}
+		if !p.shown.Wall.IsZero() && now-p.questionAt < h.timeout {
+			answers.hosts = append(answers.hosts, p.shown.after(now-p.answeredAt))
+		} else if now-p.askedSince < wait {
+			awaited++
+		}
 	}
-	return shown[(len(shown)-1)/2].UTC(), nil
+	return answers, awaited
 }
 
-// Group has the time of one group's voters. The zero Group knows none yet. It is safe for concurrent use.
-type Group struct {
-	agreed atomic.Pointer[reading]
-	// consulting is set while a goroutine asks the voters. It is changed under mu.
-	consulting atomic.Bool
-
-	mu      sync.Mutex
-	waiters []func(time.Time, error)
+// decide returns the time that some answers yield, and carries it from now on.
+func (h *Host) decide(answers tally, awaited int, q inquiry, now time.Duration) (agreed time.Time, err error) {
+	if agreed, err = answers.carried(); err != nil {
+		return agreed, err
+	}
+	heard := len(answers.hosts)
+	switch {
+	case agreed.IsZero() && (awaited > 0 || heard < q.leastWalls): // A host that carries the time may yet answer.
+		return agreed, errTooFew
+	case agreed.IsZero():
+		if agreed, err = answers.ofWalls(); err != nil {
+			return agreed, err
+		}
+	case heard == 1 && !q.soleVoter:
+		return agreed, errTooFew
+	case awaited > 0 && (q.hearsAll || h.off.MostAhead != 0 || 2*answers.supportFor(agreed).hosts <= heard+awaited):
+		return agreed, errTooFew
+	default:
+		agreed = answers.follow(agreed)
+	}
+	if awaited == 0 {
+		agreed = h.judgeWalls(answers, agreed, now)
+	}
+	h.carried = agreement{agreed.UTC(), now}
+	return h.carried.time, nil
 }
 
-// Source is what a Group needs in order to ask for the time.
-type Source interface {
-	Clocks() *Host
-	// Voters returns the group's voters. It may block.
-	Voters() ([]backend.HostID, error)
-	// Stopped is closed when nobody needs the time any more.
-	Stopped() <-chan struct{}
-}
-
-// Now returns the time if a recent enough reading exists, and never waits. It refreshes the reading in the background,
-// so a group that is written steadily always has one.
-func (g *Group) Now(s Source) (_ time.Time, known bool) {
-	r, h := g.agreed.Load(), s.Clocks()
-	now := h.now()
-	if r == nil || now-r.answeredAt >= h.timeout {
-		return time.Time{}, false
+// judgeWalls notes which wall clocks disagree with the agreed time. It returns that time, or the time of most wall
+// clocks if they have been off by the same amount for long enough.
+func (h *Host) judgeWalls(answers tally, agreed time.Time, now time.Duration) time.Time {
+	most, exists := answers.ofMostWalls()
+	switch ahead := most.Sub(agreed); {
+	case !exists || answers.near(most, agreed):
+		h.off.MostAhead = 0
+	case h.off.MostAhead == 0 || (ahead-h.off.MostAhead).Abs() > 2*h.timeout:
+		h.off.MostAhead, h.offSince = ahead, now
+	case now-h.offSince >= patience:
+		agreed = most
 	}
-	if now-r.answeredAt >= h.timeout/asksPerTimeout && !g.consulting.Load() {
-		g.Await(s, func(time.Time, error) {})
+	h.off.OwnAhead = 0
+	if own := answers.hosts[0].Wall; !answers.near(own, agreed) {
+		h.off.OwnAhead = own.Sub(agreed)
 	}
-	return r.at(now), true
-}
-
-// Await asks the voters, and then calls done on another goroutine.
-func (g *Group) Await(s Source, done func(time.Time, error)) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.waiters = append(g.waiters, done); !g.consulting.Swap(true) {
-		go g.consult(s)
-	}
-}
-
-func (g *Group) consult(s Source) {
-	var agreed reading
-	voters, err := s.Voters()
-	if err == nil {
-		agreed, err = s.Clocks().consult(voters, s.Stopped())
-	}
-	if err == nil {
-		g.agreed.Store(&agreed)
-	}
-	g.mu.Lock()
-	waiters := g.waiters
-	g.waiters = nil
-	g.consulting.Store(false)
-	g.mu.Unlock()
-	for _, done := range waiters {
-		done(agreed.wall, err)
-	}
+	return agreed
 }

@@ -20,14 +20,18 @@ type ClockReply struct {
 	AskedAt, AskerBoot uint64
 	// UnixNanos is what the sender's wall clock shows.
 	UnixNanos int64
+	// CarriedNanos is the last time that the sender has agreed on, plus its monotonic time since. It is 0 if the sender
+	// carries no time, as version 0.1.0 never does.
+	CarriedNanos int64
 }
 
 // Pack makes m a MsgClockReply.
 func (b ClockReply) Pack(m *Message) {
 	m.Type, m.Token, m.LogTerm, m.Index = MsgClockReply, b.AskedAt, b.AskerBoot, uint64(b.UnixNanos)
+	m.Commit = uint64(b.CarriedNanos)
 }
 
 // ClockReply unpacks a MsgClockReply.
 func (m *Message) ClockReply() ClockReply {
-	return ClockReply{AskedAt: m.Token, AskerBoot: m.LogTerm, UnixNanos: int64(m.Index)}
+	return ClockReply{AskedAt: m.Token, AskerBoot: m.LogTerm, UnixNanos: int64(m.Index), CarriedNanos: int64(m.Commit)}
 }

@@ -1,7 +1,7 @@
 # Replicated time
 
 Decision: the host that takes a write stamps it with the median of a majority of the voters' clocks, and a group's time is the highest stamp so far.
-It holds.
+The stamps and the maximum hold. The median has given way to [a time that the hosts carry](carried-time.md).
 The code is in `internal/clock`, `time.go` and `internal/machine/request.go`; the other changes to the state machine's interface are in `statemachine/on_disk.go` and `internal/machine/lag.go`.
 
 ## The problem

@@ -55,6 +55,75 @@ func (c *skewed) timeVia(t *testing.T, id afloat.HostID, timed bool) (at time.Ti
 	return at
 }
 
+// restartTogether restarts some hosts, so that none of them can tell another the time that it carried.
+func (c *skewed) restartTogether(t *testing.T, ids ...afloat.HostID) {
+	for _, id := range ids {
+		c.Stop(id)
+	}
+	for _, id := range ids {
+		check(t, c.Start(id, c.build))
+	}
+}
+
+func (c *skewed) wantTimeVia(t *testing.T, ids ...afloat.HostID) {
+	t.Helper()
+	for _, id := range ids {
+		before := time.Now()
+		if at := c.timeVia(t, id, true); at.Before(before.Add(-2*time.Second)) || time.Until(at) > 2*time.Second {
+			t.Fatalf("host %d gives %v at %v", id, at, time.Now())
+		}
+	}
+}
+
+func TestAShortJumpOfEveryClockDoesNotMoveTheTime(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c := startSkewed(t, 3)
+		c.wantTimeVia(t, 1, 2, 3)
+		for _, id := range c.IDs() {
+			c.skews[id].Store(int64(200 * time.Hour))
+		}
+		time.Sleep(2 * time.Second) // The answers from before the jump lapse.
+		c.wantTimeVia(t, 1, 2, 3)
+		c.Restart(1, c.build)
+		c.wantTimeVia(t, 1, 2, 3)
+	})
+}
+
+func TestOneWrongClockBesideOneDeadHostStopsNoTimedWrite(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c := startSkewed(t, 3)
+		c.wantTimeVia(t, 1, 2, 3)
+		c.Stop(3)
+		c.skews[2].Store(int64(time.Hour))
+		c.Restart(2, c.build)
+		c.wantTimeVia(t, 1, 2)
+	})
+}
+
+func TestAReplicaThatHasJustStartedDoesNotDenyItsGroupsLevel(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c := startSkewed(t, 0)
+		c.timeVia(t, 2, false)
+		check(t, c.Host(2).Group(1).Snapshot(c.Context()))
+		check(t, c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Upgrade(ctx, afloat.Level{Protocol: 3}) }))
+		c.timeVia(t, 2, false)
+		c.Stop(2)
+		check(t, c.Start(2, c.build))
+		c.wantTimeVia(t, 2)
+	})
+}
+
+func TestASoleVotersWrongClockDoesNotMoveTheTime(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c := startSkewed(t, 3)
+		check(t, c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Transfer(ctx, 1) }))
+		check(t, c.Host(1).Group(1).Change(c.Context(), afloat.Change{Demote: []afloat.HostID{2, 3}}))
+		c.skews[1].Store(int64(200 * time.Hour))
+		c.Restart(1, c.build)
+		c.wantTimeVia(t, 1, 2)
+	})
+}
+
 func TestOneWrongClockDoesNotMoveTheTime(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		c := startSkewed(t, 3)
@@ -87,8 +156,8 @@ func TestTimeNeverGoesBackEvenIfEveryClockDoes(t *testing.T) {
 			c.timeVia(t, id, false)
 			check(t, c.Host(id).Group(1).Snapshot(c.Context()))
 			c.skews[id].Store(int64(-time.Hour))
-			c.Restart(id, c.build)
 		}
+		c.restartTogether(t, c.IDs()...)
 		for _, id := range c.IDs() {
 			if at := c.timeVia(t, id, id != 1); !at.Equal(before) {
 				t.Fatalf("the time was %v, and is %v", before, at)
@@ -97,11 +166,12 @@ func TestTimeNeverGoesBackEvenIfEveryClockDoes(t *testing.T) {
 	})
 }
 
-func TestTwoClocksThatDisagreeGiveNoTime(t *testing.T) {
+func TestTwoClocksThatDisagreeGiveNoTimeIfNobodyCarriesIt(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		c := startSkewed(t, 3)
 		c.Stop(3)
 		c.skews[2].Store(int64(time.Hour))
+		c.restartTogether(t, 1, 2)
 		for id := afloat.HostID(1); id <= 2; id++ {
 			if _, err := c.Host(id).Group(1).Do(c.Context(), afloat.Request{Timed: true}); !errors.Is(err, afloat.ErrUnavailable) || !errors.Is(err, afloat.ErrNotApplied) {
 				t.Fatalf("host %d answers %v", id, err)

@@ -11,7 +11,7 @@ import (
 const (
 	// longestSleep is the longest that an alarm waits before it checks the group's time again. It bounds how late a
 	// timer fires if this host's monotonic clock stands still for a while. A check writes nothing to the log, and costs
-	// one request to the voters' hosts, which all groups share.
+	// one request to a few hosts, which all groups share.
 	longestSleep = time.Minute
 	// shortestSleep is the least that an alarm waits, so that timers with close deadlines are fired by one tick.
 	shortestSleep = 10 * time.Millisecond

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -47,6 +48,7 @@ const (
 	opUnread
 	opMoves
 	opSwitch
+	opTime
 )
 
 func (o op) begin(m route.Map) []byte {
@@ -101,6 +103,18 @@ func readCall(r *field.Reader) Call {
 // (horizon.go). The group then fires the timers that are due, and forgets the expired keys.
 func Tick(m route.Map, h Horizon) []byte {
 	return field.AppendUint(field.AppendUint(opTick.begin(m), h.intakes), h.time)
+}
+
+// Time returns the query for the time that a group has reached. Its outcome is read by [TimeReached].
+func Time(m route.Map) []byte { return opTime.begin(m) }
+
+// TimeReached decodes a group's time, in nanoseconds since 1970. It is 0 if the replica is of version 0.1.0, which does
+// not know the query.
+func TimeReached(result []byte, err error) (uint64, error) {
+	if err == nil && bytes.Equal(result, malformed.result()) {
+		return 0, nil
+	}
+	return Number(result, err)
 }
 
 // verdict is the first byte of a result. It says whether the entry or query ran, or why it did not.

@@ -6,8 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// An idempotency key must be kept for its whole duration in real time. But the group's time jumps ahead if two voters'
-// clocks do, and then stands still. So a key is not forgotten when the group's time reaches the key's deadline, but
+// An idempotency key must be kept for its whole duration in real time. But the group's time can jump ahead if most
+// hosts' clocks do, and then stands still. So a key is not forgotten when the group's time reaches the key's deadline, but
 // when the group's horizon does. The horizon trails the group's time by a margin that is measured with the host's
 // monotonic clock.
 //

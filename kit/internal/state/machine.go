@@ -274,7 +274,7 @@ func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 		return m.readAtCut(&r)
 	}
 	m.restoring.RLock()
-	from, err := m.view(o != opQuery && o != opQueued && o != opMoves && o != opLastCut)
+	from, err := m.view(o != opQuery && o != opQueued && o != opMoves && o != opLastCut && o != opTime)
 	m.restoring.RUnlock()
 	if err != nil {
 		return nil, err
@@ -287,6 +287,8 @@ func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 		return field.AppendUint(done.result(), h.queued), nil
 	case o == opLastCut:
 		return field.AppendUint(done.result(), h.cut), nil
+	case o == opTime:
+		return field.AppendUint(done.result(), h.time), nil
 	case o == opMoves:
 		return append(done.result(), h.moves...), nil
 	case o == opSwitch:

@@ -25,8 +25,9 @@ import (
 // when the parcel was read, so it never covers a slot that has been frozen for a move. After a move, messages of two
 // slots may share a number in one outbox, and no parcel may end between them.
 //
-// A message's number is also no less than the time at which it was sent. So a sender that has lost entries in a forced
-// recovery does not reuse a number, and its new messages are not mistaken for duplicates.
+// A message's number is also no less than the time at which it was sent, and its delivery raises the receiver's time to
+// that number. After a forced recovery, a group serves only once its time is beyond that of all others. So it does not
+// reuse a number that a receiver remembers, and its new messages are not mistaken for duplicates.
 
 // maxLocal is the most messages that one handler, and the handlers that it triggers, may run within the same entry.
 // Further ones go through the outbox, so an endless exchange cannot hold up the group. Every build must use the same
