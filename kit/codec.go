@@ -1,7 +1,6 @@
 package kit
 
 import (
-	"encoding"
 	"errors"
 	"fmt"
 	"maps"
@@ -137,37 +136,4 @@ func lostField(written, kept []byte) string {
 		}
 	}
 	return ""
-}
-
-type selfEncoding interface {
-	encoding.BinaryMarshaler
-	encoding.BinaryUnmarshaler
-}
-
-func storable(t reflect.Type, seen map[reflect.Type]bool) error {
-	if seen[t] || reflect.PointerTo(t).Implements(reflect.TypeFor[selfEncoding]()) {
-		return nil
-	}
-	seen[t] = true
-	switch t.Kind() {
-	case reflect.Interface, reflect.Func, reflect.Chan, reflect.UnsafePointer, reflect.Uintptr, reflect.Complex64, reflect.Complex128:
-		return fmt.Errorf("it holds a %v", t)
-	case reflect.Map:
-		if err := storable(t.Key(), seen); err != nil {
-			return err
-		}
-		return storable(t.Elem(), seen)
-	case reflect.Slice, reflect.Array, reflect.Pointer:
-		return storable(t.Elem(), seen)
-	case reflect.Struct:
-		for f := range t.Fields() {
-			if !f.IsExported() && (!f.Anonymous || f.Type.Kind() != reflect.Struct) {
-				return fmt.Errorf("the field %s of %v is not exported", f.Name, t)
-			}
-			if err := storable(f.Type, seen); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -30,8 +30,10 @@
 // no random numbers, no order of a Go map, and no variable that changes. A handler that panics stops its group until a fixed build runs.
 //
 // Values, commands and messages are stored as CBOR, by the names of their fields. Their types may hold booleans, numbers, strings,
-// [time.Time], slices, arrays, maps, pointers, structs whose fields are all exported, and types that implement [encoding.BinaryMarshaler].
-// A declaration panics for any other type, and for a name that another part of the same sort has. Names of parts and of fields are stored, so never change one.
+// [time.Time], slices, arrays, maps, pointers, structs whose fields are all exported, and types that implement [encoding.BinaryMarshaler] and its inverse.
+// A field's `cbor` tag names it, or else its `json` tag. Times come back in UTC, and a pointer to a nil or to the zero time comes back as nil.
+// A declaration panics for any other type, and for one that would lose a part: a field that is tagged "-", two fields of one name, fields beside an embedded
+// time.Time, or a map whose keys are times or pointers. It also panics for a name that another part of the same sort has. Names of parts and of fields are stored, so never change one.
 //
 // While two builds run side by side, they must do the same. Put new behaviour behind [Tx.Level] or [Command.Since], and tag a new field `cbor:",omitzero"`.
 // A replica that meets a name or a field which its build lacks stops, and does not guess. Package machinetest checks one build against another.

@@ -30,7 +30,7 @@ type (
 		Rates  map[string]float32
 		Odd    struct {
 			A int `cbor:"1,keyasint"`
-			B int `cbor:"-"`
+			B int `cbor:"-,"`
 			C int `json:",omitempty"`
 		}
 		N int
@@ -78,7 +78,7 @@ func TestShapesWriteAndReadAsTheLibraryDoes(t *testing.T) {
 		N  int
 	}
 	agreesWithTheLibrary(t, rapid.Map(rapid.Int32(), func(n int32) timed { return timed{time.Unix(int64(n), 5), int(n)} }))
-	if newCodec[mixed]().shape.kind != reflect.Struct || newCodec[shouted]().shape.kind != reflect.Invalid {
+	if newCodec[mixed]().shape.kind != reflect.Struct || shapeOf(reflect.TypeFor[shouted](), 0).kind != reflect.Invalid {
 		t.Fatal("a struct has no shape, or a type that encodes itself has one")
 	}
 }
