@@ -11,7 +11,7 @@ import (
 type guestKey struct{}
 
 // withGuest is the server's ConnContext. It attaches the connection's [lobby.Guest]. A connection counts as
-// unauthenticated until it has made a request as an operator, a viewer or a host.
+// unauthenticated until it has made a request with a certificate of this cluster.
 func withGuest(ctx context.Context, conn net.Conn) context.Context {
 	if guest := lobby.GuestOf(conn); guest != nil {
 		return context.WithValue(ctx, guestKey{}, guest)
@@ -23,7 +23,7 @@ func withGuest(ctx context.Context, conn net.Conn) context.Context {
 // answer, and its connection is then closed. A connection is admitted only here, and not in the TLS handshake, because
 // the handshake checks a certificate before the peer has proved that it holds the key.
 func (a *Agent) receive(w http.ResponseWriter, r *http.Request) {
-	if guest, ok := r.Context().Value(guestKey{}).(*lobby.Guest); ok && a.admit(r, HostsAndViewers) == nil {
+	if guest, ok := r.Context().Value(guestKey{}).(*lobby.Guest); ok && a.admit(r, AnyCertificate) == nil {
 		guest.Admit()
 	} else {
 		w.Header().Set("Connection", "close")

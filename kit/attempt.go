@@ -10,8 +10,9 @@ import (
 
 // An attempt to run a command can be delayed for any time, as in the socket of a frozen host, and by then its group may
 // have forgotten the command's idempotency key. So each attempt carries a deadline in the group's time
-// (state.Call.Until), and the group keeps each idempotency key that much longer than [Service.KeepIDs]. An attempt that
-// was made within KeepIDs of the command's run then either finds the key, or is refused as late.
+// (state.Call.Until), and the group keeps each idempotency key for [Service.KeepIDs], plus the longest call, plus the
+// life of an attempt. Any attempt of a call that began within KeepIDs of the command's run then either finds the key, or
+// is refused as late.
 //
 // This is safe only if the client's estimate of the group's time is not ahead. An estimate that is behind only costs a
 // refusal, which carries the group's time. So a client never trusts its own clock alone: its very first attempt is late
@@ -23,6 +24,9 @@ const (
 	// alwaysLate is a deadline that has always passed, for an attempt that only asks for the group's time.
 	alwaysLate = 1
 )
+
+// longestCall is how long a call may make new attempts.
+func (s *Service) longestCall() time.Duration { return min(s.keepIDs()/2, time.Hour) }
 
 // reading is a time that a group has reported (shown), and the client's own time when the report arrived (heard).
 type reading struct{ shown, heard time.Time }

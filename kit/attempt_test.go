@@ -152,3 +152,52 @@ func TestACallOutlastsItsAttemptsAndOnlyAClientsFirstAsksForTheTime(t *testing.T
 		}
 	})
 }
+
+func TestARetryThatBeginsWithinKeepIDsDoesNotRunHoweverLongItWaits(t *testing.T) {
+	forEachSkew(t, func(t *testing.T, d desk, host *frozenHost, client *Client) {
+		must(d.run.Do(t.Context(), client, "key", "1", []Step{countA}))
+		pass := func(span time.Duration) {
+			time.Sleep(span)
+			d.Advance(span)
+		}
+		pass(d.KeepIDs)
+		host.answer = func() error {
+			host.answer = nil
+			pass(d.KeepIDs/2 - time.Second)
+			return nil
+		}
+		must(d.run.Do(t.Context(), client, "key", "1", []Step{countA}))
+		d.want("2", "a=1 ", nil, scan)
+	})
+}
+
+func TestARetryThatIsRefusedIsNotCalledNotApplied(t *testing.T) {
+	forEachSkew(t, func(t *testing.T, d desk, host *frozenHost, client *Client) {
+		must(d.run.Do(t.Context(), client, "key", "1", []Step{countA}))
+		host.answer = func() error { return afloat.ErrBusy }
+		if _, err := d.run.Do(t.Context(), client, "key", "1", []Step{countA}); errors.Is(err, afloat.ErrNotApplied) || !errors.Is(err, afloat.ErrUnknown) {
+			t.Fatalf("a command that has run gives %v", err)
+		}
+	})
+}
+
+func TestADatedIDNeverRunsTwice(t *testing.T) {
+	for _, ahead := range []time.Duration{-50 * time.Minute, 0, 29 * time.Minute} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			forEachSkew(t, func(t *testing.T, d desk, host *frozenHost, client *Client) {
+				made := d.fleet.now.Add(ahead)
+				for range 40 {
+					got, err := d.run.Do(t.Context(), client, "key", DatedID("rent", made), []Step{countA, scan})
+					if tooOld := d.fleet.now.Sub(made) > d.KeepIDs; tooOld != errors.Is(err, afloat.ErrTooOld) || !tooOld && got != "a=1 " {
+						t.Fatalf("%v after its date, the id gives %q, %v", d.fleet.now.Sub(made), got, err)
+					}
+					time.Sleep(5 * time.Minute)
+					d.Advance(5 * time.Minute)
+				}
+				host.thawEverySecond(d)
+				d.want(DatedID("early", d.fleet.now.Add(d.KeepIDs)), "", afloat.ErrInvalid, countA)
+				d.want("2", "a=1 ", nil, scan)
+			})
+		})
+	}
+}

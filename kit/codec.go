@@ -91,8 +91,25 @@ func (c *codec[T]) unmarshal(library cbor.DecMode, data []byte) (T, error) {
 	return c.giveBack(spare), err
 }
 
-// encode appends a value's encoding to b, and panics on an error.
-func (c *codec[T]) encode(b []byte, value T) []byte { return must(c.marshal(b, value)) }
+// errNoEncoding stands for the library's errors. It becomes a stored result, so it must not depend on the library's
+// version.
+var errNoEncoding = errors.New("cannot be stored: it holds a time outside the years 0 to 9999, or its own encoding has failed")
+
+// encodeFor appends the encoding of a value that a handler stores or sends under a name. If the value has none, as a
+// time after the year 9999, the handler's changes are void, just as for a value that is too large.
+func (c *codec[T]) encodeFor(tx *Tx, name string, b []byte, value T) (_ []byte, ok bool) {
+	b, err := c.marshal(b, value)
+	if err != nil {
+		tx.tx.Reject(fmt.Errorf("%q %w", name, errNoEncoding))
+	}
+	return b, err == nil
+}
+
+// check fails if data cannot be decoded.
+func (c *codec[T]) check(data []byte) error {
+	_, err := c.decode(data)
+	return err
+}
 
 func (c *codec[T]) decode(data []byte) (value T, err error) {
 	if value, err = c.unmarshal(decoder, data); err != nil {

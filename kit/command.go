@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/route"
 )
@@ -34,12 +35,17 @@ type wrappedRefusal struct {
 func (w *wrappedRefusal) Error() string { return w.text }
 func (w *wrappedRefusal) Unwrap() error { return w.refusal }
 
-func (c *codec[R]) appendResult(b []byte, result R, err error) []byte {
+// appendResult encodes what a handler has returned. A result that has no encoding becomes a refusal.
+func (c *codec[R]) appendResult(b []byte, result R, err error) (_ []byte, refused bool) {
 	if err == nil {
-		return c.encode(field.AppendBool(b, false), result)
+		var encoded []byte
+		if encoded, err = c.marshal(field.AppendBool(b, false), result); err == nil {
+			return encoded, false
+		}
+		err = fmt.Errorf("the result %w", errNoEncoding)
 	}
 	refusal, _ := errors.AsType[Refusal](err)
-	return append(field.AppendBytes(field.AppendBool(b, true), refusal), err.Error()...)
+	return append(field.AppendBytes(field.AppendBool(b, true), refusal), err.Error()...), true
 }
 
 func (c *codec[R]) decodeResult(data []byte, err error) (result R, _ error) {
@@ -61,11 +67,11 @@ func (c *codec[R]) decodeResult(data []byte, err error) (result R, _ error) {
 // stop every replica.
 func (c *codec[T]) newCall(name, key, id string, value T) (state.Call, error) {
 	payload, err := c.marshal(make([]byte, 0, 48), value)
-	if size := len(key) + len(id) + len(payload); size > MaxCallBytes {
-		err = fmt.Errorf("it has %d bytes, and the limit is %d", size, MaxCallBytes)
+	if err == nil {
+		err = checkCallSize(key, id, payload)
 	}
 	if err == nil && !c.shape.plain { // A plain shape can always decode what it has encoded.
-		_, err = c.decode(payload)
+		err = c.check(payload)
 	}
 	if err != nil {
 		return state.Call{}, fmt.Errorf("%s: %w: %w", name, err, afloat.ErrInvalid)
@@ -85,11 +91,9 @@ type Command[C, R any] struct {
 // NewCommand declares a kind of write. If the handler returns an error, all that it did is undone, and the client gets a [Refusal].
 func NewCommand[C, R any](s *Service, name string, handle func(*Tx, C) (R, error)) *Command[C, R] {
 	commands, results, counter := newCodec[C](), newCodec[R](), s.newCounter(commandSort, name)
+	c := &Command[C, R]{service: s, name: name, commands: commands, results: results}
 	declare(s, &s.commands, "command", name, commandHandler{
-		check: func(payload []byte) error {
-			_, err := commands.decode(payload)
-			return err
-		},
+		check: commands.check, level: &c.level,
 		run: func(tx *state.Tx, payload []byte) ([]byte, bool, error) {
 			command, err := commands.decode(payload)
 			if err != nil {
@@ -102,13 +106,14 @@ func NewCommand[C, R any](s *Service, name string, handle func(*Tx, C) (R, error
 			if tx.Count(counter); refusal != nil {
 				tx.Count(counter + 1)
 			}
-			if encoded := results.appendResult(tx.Buffer(), result, refusal); len(encoded) <= MaxCallBytes {
-				return encoded, refusal != nil, nil
+			encoded, refused := results.appendResult(tx.Buffer(), result, refusal)
+			if len(encoded) > MaxCallBytes {
+				encoded, refused = results.appendResult(tx.Buffer(), result, errResultTooLarge)
 			}
-			return results.appendResult(tx.Buffer(), result, errResultTooLarge), true, nil
+			return encoded, refused, nil
 		},
 	})
-	return &Command[C, R]{service: s, name: name, commands: commands, results: results}
+	return c
 }
 
 // Since declares that the command was introduced at an application level, and returns c. Call it where the command is
@@ -127,42 +132,48 @@ func (c *Command[C, R]) Since(level uint16) *Command[C, R] {
 //
 // After any error other than a [Refusal], the command may have run. So call Do again with the same id, and never with
 // a new one. An attempt that is delayed on its way, as by a frozen host, is refused after 30 seconds, so it cannot
-// run after its id has been forgotten.
+// run after its id has been forgotten. Do gives up after an hour, or after half of KeepIDs if that is less.
+//
+// A call that comes later than KeepIDs after the first runs the command again, unless the id is from [DatedID].
 func (c *Command[C, R]) Do(ctx context.Context, client *Client, key, id string, command C) (result R, err error) {
 	return c.do(ctx, client, key, id, command, nil)
 }
 
 // do implements Do. Unless at is nil, it also stores there the position at which the command was answered.
 func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, command C, at *Position) (result R, err error) {
-	slots, err := client.groups.Map(ctx)
-	if err != nil {
-		return result, err
-	}
-	call, err := c.call(key, id, command)
-	if err != nil {
-		return result, err
-	}
-	call.Payload = traced(ctx, call.Payload)
-	// The call is limited to half of KeepIDs, so that no attempt is made after the group has forgotten an earlier one.
-	limit, began := c.service.keepIDs()/2, time.Now()
+	// The call is limited, so that no attempt is made after the group has forgotten the id of an earlier call.
+	limit, began := c.service.longestCall(), time.Now()
 	if deadline, has := ctx.Deadline(); !has || deadline.Sub(began) > limit {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, limit)
 		defer cancel()
 	}
-	mayHaveRun := false
+	call, err := c.call(key, id, command)
+	if err != nil {
+		return result, err
+	}
+	defer func() { err = replica.OfOneAttempt(err) }() // An earlier call may have had the same id.
+	slots, err := client.groups.Map(ctx)
+	if err != nil {
+		return result, err
+	}
+	call.Payload, call.Keep = traced(ctx, call.Payload), min(call.Keep+limit, state.MaxKeep)
+	mayHaveRun, date := false, c.service.dateOf(id)
 	return c.results.decodeResult(client.atKey(ctx, slots, key, afloat.ErrUnknown, func(group afloat.GroupID) ([]byte, error) {
 		now := time.Now()
-		if mayHaveRun && now.Round(0).Sub(began) > limit { // The context does not count the time for which this machine was suspended.
-			return nil, fmt.Errorf("the call has lasted for half of Service.KeepIDs: %w", afloat.ErrUnknown)
+		if now.Round(0).Sub(began) > limit { // The context does not count the time for which this machine was suspended.
+			return nil, fmt.Errorf("the call has lasted for %v: %w", limit, afloat.ErrUnknown)
 		}
-		call.Until = max(call.Until, client.clocks.until(group, now, limit))
+		call.Until = max(call.Until, date.bound(client.clocks.until(group, now, limit)))
 		answer, err := client.laneTo(laneID{group, c.level, at != nil}, slots).write(ctx, call.Command(slots))
 		if at != nil {
 			*at = Position{group, answer.Index}
 		}
 		if outcome, refusal := state.Outcome(answer.Data, err); errors.Is(refusal, state.ErrLate) {
 			client.clocks.heard(group, state.TimeIn(outcome))
+			if err := date.check(state.TimeIn(outcome)); err != nil {
+				return nil, err
+			}
 		} else if mayHaveRun && errors.Is(err, afloat.ErrNotApplied) {
 			// ErrNotApplied holds for this attempt only, and an earlier attempt may still be on its way. So the refusal
 			// is kept as text, where errors.Is cannot find it.
@@ -173,7 +184,7 @@ func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, 
 	}))
 }
 
-// Request returns what [Command.Do] would write in a fleet of one group, except that it is valid at any time.
+// Request returns what [Command.Do] would write in a fleet of one group, except that it is one attempt, which is valid at any time.
 // It is for package machinetest, and panics if the command is invalid.
 func (c *Command[C, R]) Request(key, id string, command C) afloat.Request {
 	return must(c.request(route.Map{Founded: 1}, key, id, command))
@@ -209,7 +220,8 @@ func NewQuery[Q, R any](s *Service, name string, handle func(View, Q) (R, error)
 			return nil, err
 		}
 		result, refusal := handle(queryView{v}, query)
-		return results.appendResult(make([]byte, 0, 48), result, refusal), nil
+		encoded, _ := results.appendResult(make([]byte, 0, 48), result, refusal)
+		return encoded, nil
 	})
 	return &Query[Q, R]{name, queries, results}
 }

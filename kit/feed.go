@@ -56,7 +56,9 @@ func NewFeed[E any](s *Service, name string) *Feed[E] {
 
 // Publish adds an event of up to 4 MiB to the feed. A command that is refused publishes nothing, and nor does a retry.
 func (f *Feed[E]) Publish(tx *Tx, event E) {
-	tx.tx.Publish(f.name, f.events.encode(tx.tracedBuffer(), event))
+	if data, ok := f.events.encodeFor(tx, f.name, tx.tracedBuffer(), event); ok {
+		tx.tx.Publish(f.name, data)
+	}
 }
 
 // Follow calls handle with the events that a consumer has not handled yet. It returns when ctx ends, when handle

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
-	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
@@ -18,7 +18,7 @@ import (
 
 func TestAClientAndAConsumerCanDoOnlyWhatTheirCertificatesAllow(t *testing.T) {
 	h := startHosts(t, 3, 2)
-	authority, slots := must(certs.OpenAuthority(h.cluster.Certs, h.cluster.Name)), route.Map{Founded: 2}
+	slots := route.Map{Founded: 2}
 	write := func(entry []byte) func(*Client) error {
 		return func(c *Client) error { return errorOf(c.groups.Write(h.ctx, 2, afloat.Request{Command: entry})) }
 	}
@@ -66,10 +66,7 @@ func TestAClientAndAConsumerCanDoOnlyWhatTheirCertificatesAllow(t *testing.T) {
 		{"a host's report", "", func(c *Client) error { return errorOf(c.admin.Report(h.ctx, 1)) }},
 	}
 	for _, role := range []certs.Role{certs.Client, certs.Consumer, certs.Viewer} {
-		cluster := h.cluster
-		cluster.Certs = filepath.Join(t.TempDir(), string(role))
-		check(t, authority.Issue(cluster.Certs, certs.Request{Role: role, Name: "ada"}))
-		client := must(Dial(h.ctx, cluster))
+		client := h.dialAs(role, "ada")
 		for _, c := range calls {
 			if role == certs.Viewer && c.what == "a host's report" {
 				continue
@@ -79,6 +76,11 @@ func TestAClientAndAConsumerCanDoOnlyWhatTheirCertificatesAllow(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAClientsCertificateIsGoodForTheLargestCommand(t *testing.T) {
+	h := startHosts(t, 3, 1)
+	check(t, errorOf(h.run.Do(h.ctx, h.shop, "key", "1", []Step{{Name: strings.Repeat("x", MaxCallBytes-100)}})))
 }
 
 func errorOf[T any](_ T, err error) error { return err }

@@ -57,23 +57,30 @@ func TestAnIDIsKeptForRealTimeThoughTheClocksJumpAhead(t *testing.T) {
 	}
 }
 
-func TestIDsExpireOnTimeAgainAfterTheClocksHaveJumped(t *testing.T) {
+// keepingForAnHour returns a sandbox in which KeepIDs and the longest call add up to an hour.
+func keepingForAnHour(t *testing.T) desk {
 	d := newDesk(t)
+	d.KeepIDs = 40 * time.Minute
+	return d
+}
+
+func TestIDsExpireOnTimeAgainAfterTheClocksHaveJumped(t *testing.T) {
+	d := keepingForAnHour(t)
 	for i := range 60 { // The group is never without ids.
 		if d.want(fmt.Sprint(i), "", nil); i == 5 {
 			d.setClocks(year)
 		}
-		d.Advance(d.KeepIDs / 10)
+		d.Advance(time.Hour / 10)
 	}
 	d.want("50", "", afloat.ErrIDReused, scan)
 	d.want("49", "", nil, scan)
 }
 
 func TestIDsExpireThoughNoHostRunsForAsLongAsTheyAreKept(t *testing.T) {
-	d := newDesk(t)
+	d := keepingForAnHour(t)
 	d.want("first", "", nil)
 	for range 12 {
-		d.Advance(d.KeepIDs / 10)
+		d.Advance(time.Hour / 10)
 		d.reopen()
 	}
 	d.want("first", "", nil, scan)

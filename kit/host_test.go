@@ -36,7 +36,8 @@ type hosts struct {
 	dir, runtime string
 	running      map[afloat.HostID]*Host
 	admin        *fleet.Client
-	client       *Client
+	// client has the operator's certificate, and shop a client's.
+	client, shop *Client
 	// full is the host whose database can write nothing, or 0.
 	full atomic.Uint64
 	// scrubInterval is for the hosts that start from now on.
@@ -77,7 +78,16 @@ func startHosts(t *testing.T, count, groups int) *hosts {
 	check(t, err)
 	h.client, err = Dial(ctx, h.cluster)
 	check(t, err)
+	h.shop = h.dialAs(certs.Client, "shop")
 	return h
+}
+
+// dialAs returns a client with a certificate of its own.
+func (h *hosts) dialAs(role certs.Role, name string) *Client {
+	cluster := h.cluster
+	cluster.Certs = h.t.TempDir()
+	check(h.t, must(certs.OpenAuthority(h.cluster.Certs, h.cluster.Name)).Issue(cluster.Certs, certs.Request{Role: role, Name: name}))
+	return must(Dial(h.ctx, cluster))
 }
 
 // fillingFS refuses every write to a file while it is full.
@@ -143,7 +153,7 @@ func (h *hosts) underLoad(steps ...func()) {
 	for range 4 {
 		sending.Go(func() {
 			for ; ctx.Err() == nil; sent.Add(1) {
-				if _, err := h.run.Do(h.ctx, h.client, stormKey(rand.IntN(stormKeys)), fmt.Sprint(rand.Uint64()), []Step{{"send", stormKey(rand.IntN(stormKeys)), 0}}); err != nil {
+				if _, err := h.run.Do(h.ctx, h.shop, stormKey(rand.IntN(stormKeys)), fmt.Sprint(rand.Uint64()), []Step{{"send", stormKey(rand.IntN(stormKeys)), 0}}); err != nil {
 					h.t.Error(err)
 				}
 			}
@@ -211,6 +221,9 @@ func TestNoCallReachesTheDirectoryOrRunsWhatTheHostsLack(t *testing.T) {
 	newer := NewCommand(new(Service), "new", func(*Tx, int) (int, error) { return 0, nil })
 	if _, err := newer.Do(h.ctx, h.client, "key", "id", 0); !errors.Is(err, afloat.ErrInvalid) {
 		t.Fatalf("a command that the hosts lack gives %v", err)
+	}
+	if _, err := newer.Since(2).Do(h.ctx, h.client, "key", "id", 0); !errors.Is(err, afloat.ErrLevel) {
+		t.Fatalf("a command of a later level that the hosts lack gives %v", err)
 	}
 	if _, err := newScripted(2, 0).run.Since(2).Do(h.ctx, h.client, "key", "id", nil); !errors.Is(err, afloat.ErrLevel) {
 		t.Fatalf("a command of a later level gives %v", err)

@@ -28,6 +28,7 @@
 //
 // Every replica runs every handler, so a handler must be deterministic. It may use only its arguments and its [Tx]: no [time.Now],
 // no random numbers, no order of a Go map, and no variable that changes. A handler that panics stops its group until a fixed build runs.
+// A handler may recover from its own panics. If the kit's storage has panicked, the replica stops all the same.
 //
 // Values, commands and messages are stored as CBOR, by the names of their fields. Their types may hold booleans, numbers, strings,
 // [time.Time], slices, arrays, maps, pointers, structs whose fields are all exported, and types that implement [encoding.BinaryMarshaler] and its inverse.
@@ -58,13 +59,13 @@ type Service struct {
 	Level, MinLevel uint16
 	// KeepIDs is the minimum time for which a command's idempotency key and result are remembered. They may stay for
 	// twice as long. The default is 24 hours, and the lowest allowed value is a minute. The value is sent with each
-	// command, so any build may change it.
+	// command, so any build may change it. See [DatedID] for retries that come later.
 	KeepIDs time.Duration
 
 	tables, feeds map[string]struct{}
 	commands      map[string]commandHandler
 	queries       map[string]func(*state.View, []byte) ([]byte, error)
-	messages      map[string]func(*state.Tx, []byte) error
+	messages      map[string]messageHandler
 	timers        map[string]func(*Tx, string)
 	invariants    map[string]*Invariant
 	switches      map[string]*Switch
@@ -78,6 +79,13 @@ type Service struct {
 type commandHandler struct {
 	check func(payload []byte) error
 	run   func(tx *state.Tx, payload []byte) (result []byte, refused bool, err error)
+	// level points to what [Command.Since] has set.
+	level *uint16
+}
+
+type messageHandler struct {
+	check func(payload []byte) error
+	run   func(tx *state.Tx, payload []byte) error
 }
 
 func (s *Service) keepIDs() time.Duration {
@@ -116,7 +124,9 @@ func (r rules) Command(tx *state.Tx, name string, payload []byte) ([]byte, bool,
 		return nil, false, err
 	}
 	tx.Trace, payload = state.SplitTrace(payload)
-	return handler.run(tx, payload)
+	result, refused, err := handler.run(tx, payload)
+	tx.MustBeSound()
+	return result, refused, err
 }
 
 func (r rules) Query(v *state.View, name string, payload []byte) ([]byte, error) {
@@ -124,17 +134,19 @@ func (r rules) Query(v *state.View, name string, payload []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	return handle(v, payload)
+	result, err := handle(v, payload)
+	v.MustBeSound()
+	return result, err
 }
 
 func (r rules) HasMessages() bool { return len(r.messages) > 0 }
 
 func (r rules) Message(tx *state.Tx, name string, payload []byte) error {
-	handle, err := find(r.messages, "message", name)
+	handler, err := find(r.messages, "message", name)
 	if tx.Trace, payload = state.SplitTrace(payload); err == nil {
-		err = handle(tx, payload)
+		err = handler.run(tx, payload)
 	}
-	return cmp.Or(err, tx.Err())
+	return outcomeOf(tx, err)
 }
 
 func (r rules) Timer(tx *state.Tx, name, id string) error {
@@ -142,20 +154,11 @@ func (r rules) Timer(tx *state.Tx, name, id string) error {
 	if err == nil {
 		handle(&Tx{tx}, id)
 	}
-	return cmp.Or(err, tx.Err())
+	return outcomeOf(tx, err)
 }
 
-// admit checks an entry from another process before it is proposed. It refuses a command that this build could not run,
-// since that would stop the group.
-func (s *Service) admit(entry []byte) error {
-	for call := range state.CommandsIn(entry) {
-		handler, err := find(s.commands, "command", call.Name)
-		if err == nil {
-			err = handler.check(state.Untraced(call.Payload))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+// outcomeOf returns the error, if any, with which a handler that cannot refuse stops its replica.
+func outcomeOf(tx *state.Tx, err error) error {
+	tx.MustBeSound()
+	return cmp.Or(err, tx.Err())
 }

@@ -180,7 +180,7 @@ func TestAnIDIsRememberedUntilItExpires(t *testing.T) {
 	d.Advance(time.Hour)
 	d.want("first", "a=1 ", nil, countA, scan)
 	d.want("first", "", afloat.ErrIDReused, scan)
-	d.Advance(attemptLife + time.Second)
+	d.Advance(d.longestCall() + attemptLife + time.Second)
 	d.want("first", "a=3 ", nil, countA, scan)
 	d.want("", "", afloat.ErrInvalid, scan)
 	d.want("large", "", afloat.ErrInvalid, Step{Name: strings.Repeat("x", MaxCallBytes)})
@@ -256,8 +256,8 @@ func TestAHostAdmitsNoCommandThatItCouldNotRun(t *testing.T) {
 	unknownName := NewCommand(theirs, "new", func(*Tx, int) (int, error) { return 0, nil }).Request("key", "id", 0)
 	type wider struct{ Fee int }
 	unknownField := NewCommand(theirs, "run", func(*Tx, []wider) (int, error) { return 0, nil }).Request("key", "id", []wider{{1}})
-	if ours.admit(unknownName.Command) == nil || ours.admit(unknownField.Command) == nil {
+	if ours.admit(&unknownName) == nil || ours.admit(&unknownField) == nil {
 		t.Fatal("a command of another build is admitted")
 	}
-	check(t, ours.admit(ours.run.Request("key", "id", nil).Command))
+	check(t, ours.admit(new(ours.run.Request("key", "id", nil))))
 }

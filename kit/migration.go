@@ -45,7 +45,7 @@ func (r rules) Migration(tx *state.Tx, name string) error {
 	if err == nil {
 		m.visit(&Tx{tx})
 	}
-	return cmp.Or(err, tx.Err())
+	return outcomeOf(tx, err)
 }
 
 // migrationsUpTo returns the names of the migrations that run at an application level, in their order.

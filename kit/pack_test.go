@@ -28,7 +28,7 @@ func (h *slowHost) Write(ctx context.Context, group afloat.GroupID, req afloat.R
 	case <-ctx.Done():
 		return nil, errors.Join(ctx.Err(), afloat.ErrUnknown)
 	}
-	if err := h.service.admit(req.Command); err != nil {
+	if err := h.service.admit(&req); err != nil {
 		return nil, errors.Join(err, afloat.ErrInvalid)
 	}
 	return h.memoryFleet.Write(ctx, group, req)
@@ -75,11 +75,11 @@ func TestCommandsShareEntriesAndEachGetsItsOwnAnswer(t *testing.T) {
 
 func TestACallerThatLeavesAPackIsToldTheTruthAndHarmsNoOther(t *testing.T) {
 	withBusyLane(t, func(t *testing.T, d desk, client *Client, callers *sync.WaitGroup, _ *slowHost) {
-		for patience, want := range map[time.Duration]error{time.Second / 2: afloat.ErrNotApplied, 3 * time.Second / 2: afloat.ErrUnknown, time.Hour / 4: nil} {
+		for patience, want := range map[time.Duration]error{time.Second / 2: afloat.ErrUnknown, 3 * time.Second / 2: afloat.ErrUnknown, time.Hour / 4: nil} {
 			callers.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
 				defer cancel()
-				if _, err := d.run.Do(ctx, client, "key", patience.String(), []Step{{"count", patience.String(), 0}}); !errors.Is(err, want) {
+				if _, err := d.run.Do(ctx, client, "key", patience.String(), []Step{{"count", patience.String(), 0}}); !errors.Is(err, want) || errors.Is(err, afloat.ErrNotApplied) {
 					t.Errorf("after %v the call gives %v, and not %v", patience, err, want)
 				}
 			})

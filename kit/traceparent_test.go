@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/route"
 )
@@ -59,7 +60,7 @@ func TestATraceReachesACommandItsMessagesAndTheirEventsAndNothingElse(t *testing
 
 	call := must(begin.call("key", "id", nil))
 	call.Payload = traced(WithTraceParent(t.Context(), someTrace), call.Payload)
-	check(t, s.admit(call.Command(route.Map{Founded: 1})))
+	check(t, s.admit(&afloat.Request{Command: call.Command(route.Map{Founded: 1})}))
 }
 
 func TestOnlyAValidTraceParentCounts(t *testing.T) {

@@ -1,6 +1,8 @@
 package kit
 
 import (
+	"bytes"
+	"fmt"
 	"iter"
 	"time"
 
@@ -46,7 +48,8 @@ type Table[V any] struct {
 	values *codec[V]
 }
 
-// NewTable declares a table. A value may take up to 4 MiB. Beyond that a command is refused, and any other handler stops its group.
+// NewTable declares a table. A value may take up to 4 MiB, and its times must be in the years 0 to 9999. Otherwise a
+// command is refused, and any other handler stops its group.
 func NewTable[V any](s *Service, name string) *Table[V] {
 	values := newCodec[V]()
 	declare(s, &s.tables, "table or value", name, struct{}{})
@@ -59,12 +62,26 @@ func (t *Table[V]) Get(v View, id string) (value V, found bool) {
 	if data == nil {
 		return value, false
 	}
-	return must(t.values.decode(data)), true
+	return t.decode(v, data), true
+}
+
+// decode decodes a stored value, and stops the replica if this build cannot.
+func (t *Table[V]) decode(v View, data []byte) V {
+	if !t.values.shape.plain { // An UnmarshalBinary may keep its input, and the handler may then change it.
+		data = bytes.Clone(data)
+	}
+	value, err := t.values.decode(data)
+	if err != nil {
+		v.view().Must(fmt.Errorf("kit: %w", err))
+	}
+	return value
 }
 
 // Put stores a copy of a value under an id.
 func (t *Table[V]) Put(tx *Tx, id string, value V) {
-	tx.tx.Put(t.name, id, t.values.encode(tx.tx.Buffer(), value))
+	if data, ok := t.values.encodeFor(tx, t.name, tx.tx.Buffer(), value); ok {
+		tx.tx.Put(t.name, id, data)
+	}
 }
 
 // Delete deletes the value with an id, if there is one.
@@ -74,7 +91,7 @@ func (t *Table[V]) Delete(tx *Tx, id string) { tx.tx.Put(t.name, id, nil) }
 // The loop may change the table, and sees it as it was when the loop began.
 func (t *Table[V]) From(v View, id string) iter.Seq2[string, V] {
 	return func(yield func(string, V) bool) {
-		v.view().Scan(t.name, id, func(id string, data []byte) bool { return yield(id, must(t.values.decode(data))) })
+		v.view().Scan(t.name, id, func(id string, data []byte) bool { return yield(id, t.decode(v, data)) })
 	}
 }
 
@@ -103,14 +120,14 @@ type Message[M any] struct {
 // since the sender has already acted. To decline a payment, send it back in another message.
 func NewMessage[M any](s *Service, name string, handle func(*Tx, M)) *Message[M] {
 	messages, counter := newCodec[M](), s.newCounter(messageSort, name)
-	declare(s, &s.messages, "message", name, func(tx *state.Tx, payload []byte) error {
+	declare(s, &s.messages, "message", name, messageHandler{messages.check, func(tx *state.Tx, payload []byte) error {
 		message, err := messages.decode(payload)
 		if err == nil {
 			tx.Count(counter)
 			handle(&Tx{tx}, message)
 		}
 		return err
-	})
+	}})
 	return &Message[M]{name, messages}
 }
 
@@ -119,7 +136,9 @@ func NewMessage[M any](s *Service, name string, handle func(*Tx, M)) *Message[M]
 // before the command is answered. Between groups it takes one more commit, and waits as long as the other group is
 // down.
 func (m *Message[M]) Send(tx *Tx, to string, message M) {
-	tx.tx.Send(to, m.name, m.messages.encode(tx.tracedBuffer(), message))
+	if data, ok := m.messages.encodeFor(tx, m.name, tx.tracedBuffer(), message); ok {
+		tx.tx.Send(to, m.name, data)
+	}
 }
 
 // Timer is a kind of timer. Each key can have any number of them running, under different ids.

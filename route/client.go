@@ -12,6 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
@@ -102,7 +103,8 @@ func (c *Client) GroupsOf(ctx context.Context, kind string) (groups []afloat.Gro
 // Do makes a write take effect once: it gives it a request id, unless it has one, and retries under that id.
 // The result's Index is that of the write or a later one, so a [Client.Peek] that is given it sees the write.
 //
-// An error matches [afloat.ErrNotApplied] if no attempt of this call has had any effect, and otherwise [afloat.ErrUnknown] or [afloat.ErrResultLost].
+// An error matches [afloat.ErrNotApplied] if the write has had no effect, and otherwise [afloat.ErrUnknown] or [afloat.ErrResultLost].
+// A request that comes with its own id may have run in an earlier call. So its refusal matches ErrUnknown, as in [afloat.Group.Do].
 func (c *Client) Do(ctx context.Context, group afloat.GroupID, req afloat.Request) (afloat.Result, error) {
 	return c.write(ctx, group, req, false)
 }
@@ -116,7 +118,11 @@ func (c *Client) Write(ctx context.Context, group afloat.GroupID, req afloat.Req
 
 func (c *Client) write(ctx context.Context, group afloat.GroupID, req afloat.Request, repeatable bool) (afloat.Result, error) {
 	req.Command = bytes.Clone(req.Command) // An attempt can outlive the call.
-	return c.calls.Do(ctx, &request{Op: op{ctx, call{Group: group, Write: &req}}, Write: true, Repeatable: repeatable, ID: req.ID, Bytes: len(req.Command)})
+	res, err := c.calls.Do(ctx, &request{Op: op{ctx, call{Group: group, Write: &req}}, Write: true, Repeatable: repeatable, ID: req.ID, Bytes: len(req.Command)})
+	if req.ID != (afloat.RequestID{}) {
+		err = replica.OfOneAttempt(err)
+	}
+	return res, err
 }
 
 // Read runs a linearizable read. If the state machine fails the query, Read tries the group's other voters once before it returns that error.

@@ -5,6 +5,7 @@ package route_test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -149,6 +150,12 @@ func TestASecondKindCountsEachWriteOnceAndItsReadOnlyReplicaShowsEach(t *testing
 		if got, err := client.GroupsOf(ctx, kind); !slices.Equal(got, want) {
 			t.Fatalf("the groups of %s are %v, %v; want %v", kind, got, err, want)
 		}
+	}
+
+	// The group refuses this level. That says nothing of an earlier call with the same id.
+	retry := afloat.Request{ID: afloat.RequestID{Client: 1, Seq: 1}, Level: 9}
+	if _, err := client.Do(ctx, group, retry); !errors.Is(err, afloat.ErrRefused) || !errors.Is(err, afloat.ErrUnknown) || errors.Is(err, afloat.ErrNotApplied) {
+		t.Fatalf("a request with its own id is refused with %v", err)
 	}
 
 	var writes, peekedAt atomic.Uint64

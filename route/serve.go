@@ -138,8 +138,15 @@ func (a *answer) err() error {
 // admit, unless nil, checks their commands for the kind that the fleet was bootstrapped with. A command for which it
 // returns an error is refused with [afloat.ErrInvalid], and never reaches the log.
 func Serve(agent *fleet.Agent, admit func(command []byte) error) *Client {
-	return ServeClients(agent, admit, nil)
+	if admit == nil {
+		return ServeClients(agent, nil, nil)
+	}
+	return ServeClients(agent, func(write *afloat.Request) error { return admit(write.Command) }, nil)
 }
+
+// Admit checks a write from another process before it is proposed, and may raise its Level. If it returns an error,
+// the write is refused with [afloat.ErrInvalid], or with [afloat.ErrLevel] if it needs a level that this build lacks.
+type Admit func(write *afloat.Request) error
 
 // Permit authorises a call that is made with a client's or a consumer's certificate, and returns an error to refuse it.
 // The call is write, or query if write is nil.
@@ -148,7 +155,7 @@ type Permit func(ctx context.Context, caller certs.Identity, write *afloat.Reque
 // ServeClients is [Serve], but also answers clients and consumers, for the groups of the kind that the fleet was
 // bootstrapped with. A call that permit refuses with [fleet.ErrDenied] fails with that error, and is logged. After any
 // other error, the client tries again.
-func ServeClients(agent *fleet.Agent, admit func(command []byte) error, permit Permit) *Client {
+func ServeClients(agent *fleet.Agent, admit Admit, permit Permit) *Client {
 	c, who := newClient(agent.Client(), agent), fleet.HostsToo
 	if c.SetZone(agent.Self().Zone); permit != nil {
 		who = fleet.HostsAndClients
@@ -188,7 +195,7 @@ func (c *Client) permitted(ctx context.Context, caller certs.Identity, call *cal
 
 // answer runs a call on this host. It refuses calls to the fleet directory's group, which has its own rules for who may
 // write. admit may be nil.
-func (c *Client) answer(ctx context.Context, call *call, admit func([]byte) error) (a answer) {
+func (c *Client) answer(ctx context.Context, call *call, admit Admit) (a answer) {
 	var err error
 	switch dir := c.knownDirectory(); {
 	case dir == nil:
@@ -196,8 +203,8 @@ func (c *Client) answer(ctx context.Context, call *call, admit func([]byte) erro
 	case call.Group < 1 || call.Group > afloat.GroupID(len(dir.Groups)):
 		err = afloat.ErrNoReplica
 	case call.Write != nil && admit != nil && dir.KindOf(call.Group) == dir.Kind:
-		if err = admit(call.Write.Command); err != nil {
-			err = fmt.Errorf("%w: %w", err, afloat.ErrInvalid)
+		if err = admit(call.Write); err != nil {
+			err = c.refusal(ctx, dir.Kind, call.Write.Level, err)
 		}
 	}
 	if err == nil {
@@ -210,4 +217,17 @@ func (c *Client) answer(ctx context.Context, call *call, admit func([]byte) erro
 		a.fail(call, err)
 	}
 	return a
+}
+
+// refusal returns the error for a write that was not admitted. A build cannot judge a write of a later level.
+func (c *Client) refusal(ctx context.Context, kind string, level uint16, why error) error {
+	if level > 1 {
+		st, err := c.agent.Host().Status(ctx)
+		if err != nil {
+			return fmt.Errorf("%s: %w", err.Error(), afloat.ErrUnavailable)
+		} else if supported := st.Supports[kind].App; level > supported {
+			return fmt.Errorf("the write needs application level %d, and this host's build supports %d: %w", level, supported, afloat.ErrLevel)
+		}
+	}
+	return fmt.Errorf("%w: %w", why, afloat.ErrInvalid)
 }

@@ -227,7 +227,7 @@ func (j *applyJob) runQueries() {
 		if !j.readsAnswered.CompareAndSwap(int64(i), int64(i+1)) {
 			return
 		}
-		j.replica.shard.answerRead(&j.reads[i], Result{Data: data, Index: m.Applied()}, err)
+		j.replica.shard.answerRead(&j.reads[i], Result{Data: data, Index: max(m.Applied(), m.Kept().Index)}, err)
 		if j.endsTurn(&j.reads[i], len(data)) && j.fault == nil {
 			return
 		}

@@ -82,10 +82,11 @@ func (j *queryJob) Finish() {
 }
 
 // answerOverlapped answers the queries that have returned. If the machine has failed, they have been abandoned.
-// The answer's index covers the entries that were applied while a query ran, since it may have seen those.
+// The answer's index covers the entries that were applied while a query ran, since it may have seen those. It also
+// covers those that the machine's files held when they were opened.
 func (r *replica) answerOverlapped() {
 	for _, j := range r.overlapped {
-		j.answer(Result{Data: j.data, Index: r.applied}, j.err)
+		j.answer(Result{Data: j.data, Index: max(r.applied, r.kept.Index)}, j.err)
 	}
 	r.overlapped = emptied(r.overlapped)
 }

@@ -30,3 +30,27 @@ func TestAPeekAfterAnIndexSeesThatWriteOnEveryHostOrFails(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeeksIndexCoversWhatTheMachinesFilesHeldAtItsStart(t *testing.T) {
+	t.Parallel()
+	for _, concurrent := range []bool{false, true} {
+		testenv.Run(t, func(t *testing.T) {
+			c := startOwnDisks(t)
+			write(t, c.Leader(1), 4)
+			written, err := c.Leader(1).NewSession().Do(t.Context(), afloat.Request{})
+			check(t, err)
+			wantCount(t, c.Host(3).Group(1), 8)
+			for _, id := range c.IDs() {
+				c.Kill(id)
+			}
+			c.disks[3].save(8, c.disks[3].latest)
+			kind := c.disks[3].kind()
+			kind.ConcurrentQueries = concurrent
+			c.build.Configure = func(config *afloat.Config) { config.Kinds = []afloat.Kind{kind} }
+			check(t, c.Start(3, c.build))
+			if got, err := c.Host(3).Group(1).Peek(t.Context(), nil); err != nil || binary.BigEndian.Uint64(got.Data) != 8 || got.Index < written.Index {
+				t.Fatalf("after the write at index %d, a peek gave %+v, %v", written.Index, got, err)
+			}
+		})
+	}
+}

@@ -116,7 +116,7 @@ func (tx *Tx) Publish(feed string, payload []byte) {
 	tx.note(Publishes, feed, "", payload)
 	m := tx.machine
 	e, err := extentOf(m, feed)
-	must(err)
+	tx.Must(err)
 	row := binary.BigEndian.AppendUint64(make([]byte, 0, 32+len(tx.key)+len(tx.id)+len(payload)), m.cause.origin())
 	row = append(field.AppendBytes(field.AppendBytes(field.AppendUint(row, m.head.time), tx.key), tx.id), payload...)
 	if !tx.checkSize(feed, len(row)) {
@@ -129,13 +129,13 @@ func (tx *Tx) Publish(feed string, payload []byte) {
 		e.dropped++
 		key := eventKey(feed, e.dropped)
 		oldest, err := m.get(key)
-		must(err)
+		tx.Must(err)
 		m.replace(key, oldest, nil)
 		e.bytes, e.droppedOrigin = e.bytes-countedBytes(oldest), binary.BigEndian.Uint64(oldest)
 	}
 	e.last, e.bytes = e.last+1, e.bytes+countedBytes(row)
 	m.replace(eventKey(feed, e.last), nil, row)
-	must(m.putExtent(feed, e))
+	tx.Must(m.putExtent(feed, e))
 	m.notePublished(feed)
 }
 

@@ -34,7 +34,7 @@ func settingOf(from reader, name string) (switches.Setting, error) {
 // IsOn reports whether a switch is on for the view's key.
 func (v *View) IsOn(name string) bool {
 	s, err := settingOf(v.from, name)
-	must(err)
+	v.Must(err)
 	return s.Slots > 0 && int(route.SlotOf(v.key)) < s.Slots
 }
 

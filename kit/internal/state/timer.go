@@ -107,7 +107,7 @@ func (tx *Tx) putTimer(name, id string, row []byte) {
 		return
 	}
 	old, err := m.get(key)
-	if must(err); old != nil || row != nil {
+	if tx.Must(err); old != nil || row != nil {
 		m.timers.replace(&m.rows, key, old, row)
 	}
 }

@@ -26,14 +26,6 @@ type peeker interface {
 	peek(key []byte) ([]byte, error)
 }
 
-// must panics if the database has failed. A handler could do nothing useful with that error, and the host responds to
-// the panic by stopping the replica.
-func must(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 // View reads the values of one key.
 type View struct {
 	from peeker
@@ -44,7 +36,22 @@ type View struct {
 	ownerBytes int
 	// firstRow, unless nil, receives the table and id of the first row that is used: see [prefetcher].
 	firstRow *[]byte
+	// failure is what [View.Must] has panicked with.
+	failure error
 }
+
+// Must panics if this replica cannot read or change its state. A handler could do nothing useful with that error, and
+// the host responds to the panic by stopping the replica.
+func (v *View) Must(err error) {
+	if err != nil {
+		v.failure = err
+		panic(err)
+	}
+}
+
+// MustBeSound panics again if [View.Must] has. Call it after every handler. One that recovers from such a panic has not
+// done what it does on the other replicas, so neither its answer nor its changes may count.
+func (v *View) MustBeSound() { v.Must(v.failure) }
 
 // rowOf returns the key of a value, which is valid until the next call.
 func (v *View) rowOf(table, id string) []byte {
@@ -69,14 +76,14 @@ func (v *View) Get(table, id string) []byte { return bytes.Clone(v.Peek(table, i
 // Peek is Get without the copy. The value is valid only until the next change.
 func (v *View) Peek(table, id string) []byte {
 	value, err := v.from.peek(v.rowOf(table, id))
-	must(err)
+	v.Must(err)
 	return value
 }
 
 // Scan visits a table's values in order, from an id on, until visit returns false.
 func (v *View) Scan(table, from string, visit func(id string, value []byte) bool) {
 	prefix := valueSpace.named(v.key, table, "")
-	must(v.from.scan(valueSpace.named(v.key, table, from), after(prefix), func(key, value []byte) bool {
+	v.Must(v.from.scan(valueSpace.named(v.key, table, from), after(prefix), func(key, value []byte) bool {
 		return visit(string(key[len(prefix):]), value)
 	}))
 }
@@ -121,8 +128,11 @@ func (tx *Tx) Level() uint16 { return tx.machine.level }
 // ID returns the idempotency key of the command that is running, or "" in any other handler.
 func (tx *Tx) ID() string { return tx.id }
 
-// Err is not nil once something was too large to be stored or sent. The changes must not be kept then.
+// Err is not nil once something could not be stored or sent, on any replica alike. The changes must not be kept then.
 func (tx *Tx) Err() error { return tx.err }
+
+// Reject sets [Tx.Err].
+func (tx *Tx) Reject(err error) { tx.err = err }
 
 // checkSize reports whether a row or message of this size is within MaxRowBytes. If it is not, checkSize sets tx.err.
 func (tx *Tx) checkSize(name string, bytes int) bool {
@@ -137,7 +147,7 @@ func (tx *Tx) Put(table, id string, value []byte) {
 	tx.note(Stores, table, id, value)
 	key := tx.rowOf(table, id)
 	if tx.checkSize(table, len(key)+len(value)) {
-		must(tx.machine.set(key, value))
+		tx.Must(tx.machine.set(key, value))
 	}
 }
 
