@@ -30,9 +30,9 @@ func (h *Host) onBehind(peer HostID, notes []runs.Point) {
 	h.oldID.handled, h.oldID.notes = id, map[HostID][]runs.Point{peer: notes}
 	h.config.Logger.Warn("this store is an old copy, since a peer has seen a later state of it. Its replicas are stale until they have caught up, "+
 		"and it is no longer accepted; check that the right volume is mounted", "peer", peer)
-	// RecordOld runs even if noteOldLogs fails. The next start then knows that the store is old, and notes where the
+	// If noteOldLogs fails, RecordOld still helps. The next start then knows that the store is old, and notes where the
 	// logs end before any can grow.
-	if err := errors.Join(h.noteOldLogs(), h.store.RecordOld()); err != nil {
+	if err := errors.Join(h.noteOldLogs(), h.store.RecordOld()); err != nil { // even after a failure
 		h.store.Fail(err)
 		return
 	}

@@ -235,7 +235,7 @@ func writeFiles(dir string, files ...file) error {
 			return err
 		}
 		_, err = temp.Write(f.data)
-		if err = errors.Join(err, temp.Chmod(f.mode), temp.Sync(), temp.Close()); err == nil {
+		if err = errors.Join(err, temp.Chmod(f.mode), temp.Sync(), temp.Close()); err == nil { // even after a failure
 			err = os.Rename(temp.Name(), filepath.Join(dir, f.name))
 		}
 		if err != nil {

@@ -43,7 +43,7 @@ func NewDraft(dir, prefix string) (*Draft, error) {
 		if errors.Is(err, ErrLocked) || errors.Is(err, fs.ErrNotExist) {
 			continue // Another process took the draft for a dead one, and deleted it, before it was locked.
 		} else if err != nil {
-			return nil, errors.Join(err, os.Remove(path))
+			return nil, errors.Join(err, os.Remove(path)) // even after a failure
 		}
 		return d, nil
 	}

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"cmp"
 	"time"
 )
 
@@ -49,9 +48,11 @@ func (w Write) SaveWith(other Write) (longer time.Duration, err error) {
 	if made, longer, err := saveAtOnce(w, other); made {
 		return longer, err
 	}
-	err = w.saveByCalls()
+	if err := w.saveByCalls(); err != nil {
+		return 0, err
+	}
 	began := time.Now()
-	err = cmp.Or(err, other.saveByCalls())
+	err = other.saveByCalls()
 	return time.Since(began), err
 }
 

@@ -45,6 +45,14 @@ func ReplaceFile(fsys FS, path string, data []byte) error {
 	return fsys.SyncDir(filepath.Dir(path))
 }
 
+// RemoveFile durably removes a file. It succeeds if there is no such file.
+func RemoveFile(fsys FS, path string) error {
+	if err := fsys.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fsys.SyncDir(filepath.Dir(path))
+}
+
 // shrinkStepBytes is how much of a file is freed at once. Freeing gigabytes in
 // one call holds up every sync on the file system.
 const shrinkStepBytes = 16 << 20

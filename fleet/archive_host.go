@@ -153,7 +153,7 @@ func (a *Agent) serveStored(_ http.ResponseWriter, r *http.Request, req *archive
 	}
 	part.mu.Unlock()
 	if due {
-		err = errors.Join(err, a.host.Storage().SaveNote(archiveNote, upTo.AppendFormat(nil, time.RFC3339Nano)))
+		err = errors.Join(err, a.host.Storage().SaveNote(archiveNote, upTo.AppendFormat(nil, time.RFC3339Nano))) // even after a failure
 	}
 	return err
 }

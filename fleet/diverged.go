@@ -51,7 +51,7 @@ func (a *Agent) noteComparison(differ bool) action {
 	return func(ctx context.Context, o order) error {
 		err := a.recordDifference(ctx, differ, o.Group)
 		if !differ {
-			err = errors.Join(err, a.withhold(ctx, false, o.Group))
+			err = errors.Join(err, a.withhold(ctx, false, o.Group)) // even after a failure
 		}
 		return err
 	}

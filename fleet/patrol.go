@@ -107,7 +107,7 @@ func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasi
 		err = own.SetStateAside(ctx, c.String())
 	}
 	wasRecorded := slices.Contains(*a.diverged.groups.Load(), group)
-	err = cmp.Or(err, a.heedDispute(ctx, c, err == nil), a.recordComparison(ctx, c, settled && err == nil))
+	err = cmp.Or(err, a.heedDispute(ctx, c, err == nil), a.recordComparison(ctx, c, settled && err == nil)) // even after a failure
 	if why == onPatrol && (wasRecorded && v.agreement == agreed || v.agreement >= disputed && !settled) {
 		for _, id := range except(sortedKeys(c.builds), a.self.ID) { // Have the peers update their records too, since this host may be down when one is needed.
 			_ = retry(ctx, callTimeout, func() error { return a.client.askToCompare(ctx, id, group, forAPeersRecord) })

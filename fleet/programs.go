@@ -282,5 +282,5 @@ func (j *hostJob) undoUnseenChange(ctx context.Context, err error) error {
 		return err
 	}
 	err = fmt.Errorf("%w; or else %s is the same build as %s, which only a host under `afloat supervise` can tell apart", err, j.goal.name(), r.name())
-	return errors.Join(err, j.restartOn(ctx, r.place()))
+	return errors.Join(err, j.restartOn(ctx, r.place())) // even after a failure
 }

@@ -113,7 +113,10 @@ func (d *driver) addReadOnly(ctx context.Context, host afloat.HostID, groups []a
 			copies = append(copies, p.with(host))
 		}
 	}
-	if err := cmp.Or(s.checkKindsLevel("a read-only replica"), d.checkRoom(ctx, s, copies)); err != nil {
+	if err := s.checkKindsLevel("a read-only replica"); err != nil {
+		return err
+	}
+	if err := d.checkRoom(ctx, s, copies); err != nil {
 		return err
 	}
 	if err := d.recordReadOnly(ctx, opAddReadOnly, host, groups); err != nil {

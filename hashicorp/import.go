@@ -190,7 +190,10 @@ func (d *oldData) writeFirstSnapshot(to io.Writer) error {
 			Seconds: l.AppendedAt.Unix(), Nanos: int64(l.AppendedAt.Nanosecond()),
 		})
 	})
-	return cmp.Or(err, w.Flush())
+	if err != nil {
+		return err
+	}
+	return w.Flush()
 }
 
 // replayOldLog gives the FSM the imported entries at the end of a snapshot, under their old indexes and terms.

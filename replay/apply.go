@@ -148,7 +148,10 @@ func captureFile(m *machine.Machine, path string) (size int64, sum string, err e
 	}
 	hash := sha256.New()
 	w := bufio.NewWriterSize(io.MultiWriter(f, hash), 64<<10)
-	if err := errors.Join(write(w), w.Flush()); err != nil {
+	if err := write(w); err != nil {
+		return 0, "", err
+	}
+	if err := w.Flush(); err != nil {
 		return 0, "", err
 	}
 	size, err = f.Seek(0, io.SeekCurrent)

@@ -75,7 +75,10 @@ func (in *instance) create() error {
 		return err
 	}
 	empty := checkpoint{at: position{segment: first.id}}
-	return errors.Join(first.file.Close(), disk.ReplaceFile(o.FS, in.path(indexName), empty.indexFile(o.Instance)))
+	if err := first.file.Close(); err != nil {
+		return err
+	}
+	return disk.ReplaceFile(o.FS, in.path(indexName), empty.indexFile(o.Instance))
 }
 
 func (in *instance) openSegments() error {

@@ -87,7 +87,7 @@ func (b *instance) isDurable(table string) bool {
 	if err != nil {
 		return false
 	}
-	if errors.Join(f.Sync(), f.Evict(), f.Close(), b.options.FS.SyncDir(b.files.Dir)) != nil {
+	if errors.Join(f.Sync(), f.Evict(), f.Close(), b.options.FS.SyncDir(b.files.Dir)) != nil { // even after a failure
 		return false
 	}
 	_, err = b.readTable(table) // a duplicate that cannot be read shows no loss
@@ -129,7 +129,13 @@ func (b *instance) rewrite(table string, content []byte) error {
 	if _, err = f.WriteAt(content, 0); err != nil {
 		return err
 	}
-	return errors.Join(f.Truncate(int64(len(content))), f.Sync(), b.options.FS.SyncDir(b.files.Dir))
+	if err := f.Truncate(int64(len(content))); err != nil {
+		return err
+	}
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return b.options.FS.SyncDir(b.files.Dir)
 }
 
 // prepareDuplicates runs before Pebble is opened, with the list of the folder's files. With Options.Mend it restores

@@ -23,7 +23,7 @@ func (b *instance) Renew() (bytes int, done bool, err error) {
 	if err == nil {
 		err = b.write(b.flush) // after a flush, no Open needs the log so far
 	}
-	return 0, true, errors.Join(err, b.folder.Renew())
+	return 0, true, errors.Join(err, b.folder.Renew()) // even after a failure
 }
 
 // copies keeps in memory the contents of Pebble's metadata files, by name, because Pebble cannot be asked to write them
@@ -73,7 +73,8 @@ func (fsys *files) mendCopies() error {
 		f, err := fsys.FS.Edit(name)
 		if errors.Is(err, fs.ErrNotExist) && !fsys.isOpen(name) && fsys.Fuse.Cause() == nil { // An open file is not recreated, since Pebble would go on writing to the deleted one.
 			if f, err = fsys.FS.Create(name); err == nil {
-				fsys.Fuse.Change(func() error { return errors.Join(f.Sync(), fsys.FS.SyncDir(fsys.Dir)) })
+				fsys.Fuse.Change(f.Sync)
+				fsys.Fuse.Change(func() error { return fsys.FS.SyncDir(fsys.Dir) })
 			}
 		}
 		if err != nil {

@@ -76,7 +76,7 @@ func exportCommand() *cobra.Command {
 		return writeWhole(cmd, *out, func(w io.Writer) error {
 			err := export(c, w)
 			if err == nil || errors.Is(err, afloat.ErrPartialBackup) {
-				err = errors.Join(err, fleet.CheckExport(c))
+				err = errors.Join(err, fleet.CheckExport(c)) // even after a failure
 			}
 			if err != nil {
 				return err

@@ -224,7 +224,7 @@ func (s *reportSettings) conclude(stdout io.Writer, report *load.Report) error {
 	if s.json {
 		show = writeJSON
 	}
-	err := errors.Join(show(stdout), saveAs(s.out, writeJSON), saveAs(s.plot, report.WriteSVG), report.Err())
+	err := errors.Join(show(stdout), saveAs(s.out, writeJSON), saveAs(s.plot, report.WriteSVG), report.Err()) // even after a failure
 	if failed := report.Total().Failed; failed > 0 {
 		err = errors.Join(err, fmt.Errorf("%d requests failed; the fleet was down, or cannot carry this rate", failed))
 	}

@@ -98,7 +98,7 @@ func (d *demo) run(ctx context.Context) (err error) {
 		if err != nil && ctx.Err() == nil && d.cluster != nil {
 			err = fmt.Errorf("%w\nThe hosts' logs are kept in %s", err, dir)
 		} else {
-			err = errors.Join(err, os.RemoveAll(dir))
+			err = errors.Join(err, os.RemoveAll(dir)) // even after a failure
 		}
 	}()
 	releases, err := d.releases(dir)
@@ -111,7 +111,7 @@ func (d *demo) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer d.cluster.Close()
-	defer func() { err = errors.Join(err, d.cluster.Down(context.WithoutCancel(ctx))) }()
+	defer func() { err = errors.Join(err, d.cluster.Down(context.WithoutCancel(ctx))) }() // even after a failure
 	// Each host has a console too, but this one is not restarted along with them.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -135,7 +135,10 @@ func (d *demo) releases(dir string) ([]supervise.Release, error) {
 	}
 	second := filepath.Join(dir, "afloat-"+faultyAtLevel)
 	first, err := filepath.Abs(d.faulty)
-	if err = errors.Join(err, os.Symlink(first, second)); err != nil {
+	if err == nil {
+		err = os.Symlink(first, second)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return local.FindReleases(thisRelease().Name, supervise.Release{Name: faultyProgram, Path: first}, supervise.Release{Name: faultyAtLevel, Path: second})
@@ -207,7 +210,10 @@ func (d *demo) catchFaultyBuild(ctx context.Context, r fleet.Rollout) error {
 		return errors.Join(errors.New("the faulty build was not caught"), err)
 	}
 	d.view.say("Halted at the canary, which has answered no client. %v.", err)
-	if err := cmp.Or(d.pause(ctx, 1), d.cluster.Fleet().Back(ctx, r)); err != nil {
+	if err := d.pause(ctx, 1); err != nil {
+		return err
+	}
+	if err := d.cluster.Fleet().Back(ctx, r); err != nil {
 		return err
 	}
 	d.view.say("The canary is back on v1, and its replicas are refilled from the others.")

@@ -65,7 +65,14 @@ func actAsOwner(dir string) error {
 			}
 		}
 	}
-	if err := errors.Join(syscall.Setgroups(groups), syscall.Setgid(gid), syscall.Setuid(uid)); err != nil {
+	err := syscall.Setgroups(groups)
+	if err == nil {
+		err = syscall.Setgid(gid)
+	}
+	if err == nil {
+		err = syscall.Setuid(uid)
+	}
+	if err != nil {
 		return fmt.Errorf("become user %d, who owns %s: %w; nothing was changed. Run this as that user", uid, dir, err)
 	}
 	return nil

@@ -132,7 +132,10 @@ func (d *Draft) Finish(m Manifest) (*Backup, error) {
 		}
 	}
 	_, last, err := lastIn(d.folder)
-	if err := errors.Join(err, disk.OS().SyncDir(d.work.Path)); err != nil {
+	if err == nil {
+		err = disk.OS().SyncDir(d.work.Path)
+	}
+	if err != nil {
 		return nil, err
 	}
 	path := filepath.Join(d.folder, fmt.Sprintf("backup-%06d-%s", last+1, m.Began.UTC().Format("20060102T150405Z")))

@@ -178,7 +178,9 @@ func (c *copier) open(roomIsShort bool) (err error) {
 		if c.files[i], err = c.fs.Edit(c.paths[i]); errors.Is(err, fs.ErrNotExist) {
 			c.files[i], err = c.fs.Create(c.paths[i])
 		} else if err == nil {
-			err = cmp.Or(c.files[i].Truncate(0), c.files[i].Sync())
+			if err = c.files[i].Truncate(0); err == nil {
+				err = c.files[i].Sync()
+			}
 		}
 		if err == nil && !roomIsShort && disk.Overlaps(c.files[i]) {
 			_ = c.files[i].Allocate(mostCopiedBytes) // A file that grows a page at a time is scattered, and each copy then takes several operations.
@@ -236,10 +238,14 @@ func (c *copier) stamp(sequence, wayBack uint64) error {
 // after the other, in alternating order, so that a crash can leave either ahead.
 func (c *copier) saveBeside(content batchCopy, overlap bool, log func() error) error {
 	if !overlap {
+		first, second := log, func() error { return c.save(content) }
 		if content.Sequence/2%2 == 0 { // the order of the two backends alternates by the lowest bit, so this uses the next
-			return cmp.Or(c.save(content), log())
+			first, second = second, first
 		}
-		return cmp.Or(log(), c.save(content))
+		if err := first(); err != nil {
+			return err
+		}
+		return second()
 	}
 	return c.noteSize(content.Sequence, c.beside.save(c.prepare(content), log))
 }

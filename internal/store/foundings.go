@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -124,7 +123,7 @@ func (s *Store) EndProposal(group backend.GroupID) error {
 		return s.Err()
 	}
 	folder := s.foundingsFolders(s.ClusterID())[0]
-	return errors.Join(ignoreAbsent(folder.fs.Remove(filepath.Join(folder.dir, proposalName(group)))), folder.fs.SyncDir(folder.dir))
+	return disk.RemoveFile(folder.fs, filepath.Join(folder.dir, proposalName(group)))
 }
 
 func proposalName(group backend.GroupID) string { return fmt.Sprint(proposalPrefix, uint64(group)) }
@@ -137,7 +136,10 @@ func (f foundingsFolder) note(name string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), f.fs.SyncDir(f.dir))
+	if err := file.Close(); err != nil {
+		return err
+	}
+	return f.fs.SyncDir(f.dir)
 }
 
 // Anchored reports whether the store records how far its disk is synced in a second folder, which is never restored

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -85,8 +84,10 @@ func ForgetWitness(fsys disk.FS, dir string) error {
 		return err
 	}
 	r, err := record.Decode(b)
-	if err != nil || !r.InStep {
-		return cmp.Or(err, fsys.Remove(filepath.Join(dir, record.WitnessName)))
+	if err != nil {
+		return err
+	} else if !r.InStep {
+		return fsys.Remove(filepath.Join(dir, record.WitnessName))
 	}
 	if err := ignoreAbsent(fsys.Remove(filepath.Join(dir, record.WitnessName))); err != nil {
 		return err

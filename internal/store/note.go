@@ -97,7 +97,7 @@ func (s *Store) keepingNotes(changeID func() error) error {
 	}
 	err = changeID()
 	for name, data := range notes {
-		err = errors.Join(err, s.saveNote(name, data))
+		err = errors.Join(err, s.saveNote(name, data)) // even after a failure
 	}
 	return err
 }

@@ -54,7 +54,7 @@ func (s *Store) forgetOrder(o *order) error {
 	if stopped := s.Err() != nil; o == nil || stopped || !s.ordered.CompareAndSwap(o, nil) {
 		return nil
 	}
-	return errors.Join(ignoreAbsent(s.fs.Remove(s.orderedPath())), s.fs.SyncDir(s.options.Dir))
+	return disk.RemoveFile(s.fs, s.orderedPath())
 }
 
 // recallOrder reads the operator's waiting command from the file ORDERED, and must be called before a start changes the
@@ -80,7 +80,7 @@ func (s *Store) resumeOrder() {
 	if errors.Is(err, ErrClosed) {
 		return
 	}
-	if err = errors.Join(err, s.forgetOrder(o)); err != nil {
+	if err = errors.Join(err, s.forgetOrder(o)); err != nil { // even after a failure
 		s.log.Error("a command from before the restart has failed", "err", err)
 	}
 }

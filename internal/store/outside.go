@@ -241,7 +241,16 @@ func (s *Store) recordOwner(p record.Place) {
 	if err == nil {
 		b := record.Seal(field.AppendBytes(field.AppendUint([]byte(ownerMagic), s.Folder()), here))
 		_, err = f.WriteAt(b, 0)
-		err = errors.Join(err, f.Truncate(int64(len(b))), f.Sync(), f.Close(), s.options.FS.SyncDir(p.Parent))
+		if err == nil {
+			err = f.Truncate(int64(len(b)))
+		}
+		if err == nil {
+			err = f.Sync()
+		}
+		err = errors.Join(err, f.Close())
+	}
+	if err == nil {
+		err = s.options.FS.SyncDir(p.Parent)
 	}
 	if err != nil {
 		s.log.Warn("could not record which store the backend in another folder belongs to", "err", err)

@@ -48,7 +48,7 @@ func (m *mirror) noteReached(r *record.Record) {
 		err = s.writeReached(r.Mirror, note)
 	}
 	if s.options.Now() >= m.reached.dueAt { // the authority's disk gets at most one such sync in each reachedInterval
-		err = errors.Join(err, s.writeReached(r.Authority, note))
+		err = errors.Join(err, s.writeReached(r.Authority, note)) // even after a failure
 	} else {
 		note.dueAt = m.reached.dueAt
 	}

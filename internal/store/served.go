@@ -119,5 +119,8 @@ func (s *Store) setAsideIfUnknown(p record.Place) error {
 		return err
 	}
 	s.log.Warn("a former mirror is set aside, since nothing shows that it was never the authority; delete it once the fleet is healthy", "folder", aside)
-	return errors.Join(s.fs.SyncDir(filepath.Dir(aside)), s.fs.SyncDir(p.Parent))
+	if err := s.fs.SyncDir(filepath.Dir(aside)); err != nil {
+		return err
+	}
+	return s.fs.SyncDir(p.Parent)
 }

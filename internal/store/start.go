@@ -52,7 +52,10 @@ func (s *Store) start() error {
 			return err
 		}
 	}
-	if err := cmp.Or(s.mark.RecallAcceptance(verdict), s.lower(evidence)); err != nil {
+	if err := s.mark.RecallAcceptance(verdict); err != nil {
+		return err
+	}
+	if err := s.lower(evidence); err != nil {
 		return err
 	}
 	for i := range s.opened {

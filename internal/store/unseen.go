@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -61,7 +60,7 @@ func (m *mirror) forgetUnseen() error {
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()
 	if m.place.Parent != "" {
-		if err := cmp.Or(ignoreAbsent(s.fs.Remove(s.unseenPath())), s.fs.SyncDir(s.options.Dir)); err != nil {
+		if err := disk.RemoveFile(s.fs, s.unseenPath()); err != nil {
 			return fmt.Errorf("remove %s: %w", unseenName, err)
 		}
 	}

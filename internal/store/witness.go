@@ -131,7 +131,10 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	failure := m.fault // after a failure the mirror's last batch may be wrong, and that batch's note must stay
 	s.mu.Unlock()
 	if failure == nil {
-		failure = cmp.Or(m.syncLazily(), m.beginGiven())
+		failure = m.syncLazily()
+	}
+	if failure == nil {
+		failure = m.beginGiven()
 	}
 	if failure == nil && r.KeepsCopies() { // No copy file of the mirror's last batch names the mirror, so it needs its own stamp.
 		failure = spoiling(m.Attest())
@@ -139,7 +142,9 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	err, inRecord := failure, s.witnessFitsRecord(r)
 	if err == nil && !inRecord {
 		note := m.given.append(encodeNote(nil, m.Sequence(), nil, new([]byte)), m.id, m.Sequence())
-		err = cmp.Or(s.syncNote(m.Sequence(), note), s.syncNote(m.Sequence()+1, note)) // both files, to replace any notes that an earlier run has left
+		if err = s.syncNote(m.Sequence(), note); err == nil {
+			err = s.syncNote(m.Sequence()+1, note) // the other file too, to replace any note that an earlier run has left
+		}
 	}
 	if err == nil {
 		w.syncing.Store(m.instance)

@@ -122,7 +122,10 @@ func (r *records) put(key string, value any) {
 func (r *records) putJSON(key, value []byte) {
 	r.do(func(bucket *bolt.Bucket) error {
 		stored := binary.BigEndian.AppendUint32(value, checksum(key, value))
-		return cmp.Or(bucket.Put(key, stored), r.list().Put(key, sumOf(stored)))
+		if err := bucket.Put(key, stored); err != nil {
+			return err
+		}
+		return r.list().Put(key, sumOf(stored))
 	})
 }
 

@@ -38,7 +38,10 @@ func (b *Book) Snapshot(afloat.Point) func(io.Writer) error {
 		if r.err != nil {
 			return r.err
 		}
-		return errors.Join(writeSized(w, nil), w.Flush())
+		if err := writeSized(w, nil); err != nil {
+			return err
+		}
+		return w.Flush()
 	}
 }
 
@@ -66,7 +69,10 @@ func (b *Book) Restore(at afloat.Point, from io.Reader) error {
 	if err := b.checkName(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := errors.Join(b.Close(), os.Rename(path, b.path)); err != nil {
+	if err := b.Close(); err != nil {
+		return err
+	}
+	if err := os.Rename(path, b.path); err != nil {
 		return err
 	}
 	_, err = b.open()

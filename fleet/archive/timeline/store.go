@@ -44,9 +44,9 @@ type Folder string
 // MakeFolder creates the folders of an archive, unless they exist. No other call creates them, so a writer fails if its
 // archive is deleted or unmounted.
 func MakeFolder(path string) (Folder, error) {
-	err := errors.Join(os.MkdirAll(filepath.Join(path, cutsFolder), 0o700), os.MkdirAll(filepath.Join(path, dataFolder), 0o700))
+	err := errors.Join(os.MkdirAll(filepath.Join(path, cutsFolder), 0o700), os.MkdirAll(filepath.Join(path, dataFolder), 0o700)) // even after a failure
 	if err == nil {
-		err = errors.Join(disk.OS().SyncDir(path), disk.OS().SyncDir(filepath.Dir(path)))
+		err = errors.Join(disk.OS().SyncDir(path), disk.OS().SyncDir(filepath.Dir(path))) // even after a failure
 	}
 	return Folder(path), err
 }

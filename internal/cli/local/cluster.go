@@ -101,7 +101,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	} else if err != nil {
 		defer c.Close()
-		return nil, errors.Join(err, c.takeDown(context.WithoutCancel(ctx), stopped))
+		return nil, errors.Join(err, c.takeDown(context.WithoutCancel(ctx), stopped)) // even after a failure
 	}
 	return c, nil
 }
@@ -244,7 +244,13 @@ func layOut(dir string, s setup, o Options) (*Cluster, error) {
 	if _, err := os.Stat(c.File()); err == nil {
 		return nil, fmt.Errorf("%s belongs to a cluster that was not made by `afloat local`; choose another folder", c.File())
 	}
-	if err := errors.Join(s.save(dir), spec.Save(c.foundingFile()), spec.Save(c.File())); err != nil {
+	if err := s.save(dir); err != nil {
+		return nil, err
+	}
+	if err := spec.Save(c.foundingFile()); err != nil {
+		return nil, err
+	}
+	if err := spec.Save(c.File()); err != nil {
 		return nil, err
 	}
 	return Open(dir)
@@ -362,7 +368,7 @@ func (c *Cluster) takeDown(ctx context.Context, hosts []fleet.Host) error {
 					return err
 				}
 			}
-			return errors.Join(c.StopDoor(ctx, h.ID), removeFiles(h.Pidfile))
+			return errors.Join(c.StopDoor(ctx, h.ID), removeFiles(h.Pidfile)) // even after a failure
 		})
 	}
 	return stops.Wait()

@@ -30,7 +30,7 @@ func writeLine(path, line string) error {
 	if err == nil {
 		_, err = fmt.Fprintf(f, "%-*s\n", max(0, int(old.Size())-1), line)
 	}
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil { // even after a failure
 		return errors.Join(refusal, err)
 	}
 	return nil

@@ -215,8 +215,11 @@ func Remembered(stateFile string) (string, error) {
 // remember saves a release as the one to start next time. It is called only for a release that has come up, so a
 // release that refused the store is never retried automatically.
 func (o *Options) remember(r Release) error {
-	if last, err := Remembered(o.StateFile); err == nil && last == r.Name {
-		return o.rememberFile(r)
+	if err := o.rememberFile(r); err != nil { // This comes first, since a state file without a record looks as if the record was lost.
+		return err
 	}
-	return errors.Join(o.rememberFile(r), writeLine(o.StateFile, r.Name)) // in this order, or a state file without a record would look as if the record was lost
+	if last, err := Remembered(o.StateFile); err == nil && last == r.Name {
+		return nil
+	}
+	return writeLine(o.StateFile, r.Name)
 }

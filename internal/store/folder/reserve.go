@@ -154,10 +154,10 @@ func (r *Reserve) resize(size int64) error {
 		err = errors.Join(err, f.Allocate(size))
 		r.allocated = r.allocated || err == nil
 	} else {
-		err = errors.Join(err, f.Truncate(size))
+		err = errors.Join(err, f.Truncate(size)) // even after a failure
 	}
 	// A journaling file system does not reuse the freed blocks until this sync.
-	err = errors.Join(err, f.Sync())
+	err = errors.Join(err, f.Sync()) // even after a failure
 	if actual, err := f.Size(); err == nil {
 		r.heldBytes.Store(actual)
 	}

@@ -2,7 +2,6 @@ package freshness
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -133,7 +132,10 @@ func (a *Anchor) Place(next *record.Record, dir string) error {
 	if next.AnchorDir != "" && next.AnchorDir != dir && next.ID == present.ID { // An old copy has taken a new id, and leaves the anchor to the newer disk.
 		a.owner.Log.Warn("giving up the anchor, since the host was not started with its folder", "folder", next.AnchorDir)
 		clear(a.seen)
-		if err := cmp.Or(a.forgetLastStore(next), a.Empty(next)); err != nil {
+		if err := a.forgetLastStore(next); err != nil {
+			return err
+		}
+		if err := a.Empty(next); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,6 @@ package freshness
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -175,7 +174,12 @@ func (f *MarkFile) Void() error {
 
 // Forget deletes the watermark file and the files that go with it, as a reboot would. The store must not be serving.
 func (f *MarkFile) Forget() error {
-	return cmp.Or(f.remove(folder.MarkSuffix), f.remove(TalliesSuffix), f.remove(VMSuffix), f.RecallAcceptance(Unknown))
+	for _, suffix := range [...]string{folder.MarkSuffix, TalliesSuffix, VMSuffix} { // The mark goes first, since the others can refute it.
+		if err := f.remove(suffix); err != nil {
+			return err
+		}
+	}
+	return f.RecallAcceptance(Unknown)
 }
 
 func (f *MarkFile) remove(suffix string) error {
@@ -200,7 +204,7 @@ func (f *MarkFile) Rename(formerID uint64) error {
 		return err
 	}
 	_, err = file.WriteAt(AppendMark(nil, f.at), 0)
-	err = errors.Join(err, f.file.Close(), ignoreAbsent(f.Folder.Remove(f.name)))
+	err = errors.Join(err, f.file.Close(), ignoreAbsent(f.Folder.Remove(f.name))) // even after a failure
 	f.name, f.file = name, file
 	for _, c := range f.companions() {
 		c.abandon()
@@ -257,7 +261,7 @@ func (f *MarkFile) replaceFolder(dir string, closeOthers func() error) error {
 		err = f.file.Truncate(0)
 	}
 	if err != nil {
-		return errors.Join(err, next.Remove(f.name), next.Close())
+		return errors.Join(err, next.Remove(f.name), next.Close()) // even after a failure
 	}
 	_ = errors.Join(closeOthers(), f.file.Close(), f.Folder.Close()) // nothing reads them again
 	for _, c := range f.companions() {

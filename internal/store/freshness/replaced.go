@@ -2,7 +2,6 @@ package freshness
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -40,7 +39,7 @@ func (a *Anchor) NameLastStore(r *record.Record) error {
 // forgetLastStore deletes the file at [LastStorePath] when the store stops using its anchor folder, since nothing would
 // keep the file true from then on.
 func (a *Anchor) forgetLastStore(r *record.Record) error {
-	if err := cmp.Or(ignoreAbsent(a.FS.Remove(LastStorePath(r.AnchorDir, r))), a.FS.SyncDir(r.AnchorDir)); err != nil {
+	if err := disk.RemoveFile(a.FS, LastStorePath(r.AnchorDir, r)); err != nil {
 		return fmt.Errorf("give up the anchor: %w", err)
 	}
 	return nil

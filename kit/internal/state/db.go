@@ -196,7 +196,10 @@ func (o *opening) close() {
 // stops compaction for every group, so no group can be repaired by itself.
 func noteDamage(files *pebbledb.Files, cause error) {
 	if files.Fuse.Cause() == nil {
-		err := errors.Join(writeFile(files.FS, filepath.Join(files.Dir, damageNote), func(io.Writer) error { return nil }), files.FS.SyncDir(files.Dir))
+		err := writeFile(files.FS, filepath.Join(files.Dir, damageNote), func(io.Writer) error { return nil })
+		if err == nil {
+			err = files.FS.SyncDir(files.Dir)
+		}
 		files.Fuse.Blow(errors.Join(fmt.Errorf("%w: %w", errDamaged, cause), err))
 	}
 }
@@ -268,7 +271,10 @@ func writeFile(files disk.FS, path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(write(io.NewOffsetWriter(f, 0)), f.Sync(), f.Close())
+	if err = write(io.NewOffsetWriter(f, 0)); err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
 }
 
 // setAside quarantines a file or a folder, by durably renaming it to the first free name of the form set-aside-LABEL-N.

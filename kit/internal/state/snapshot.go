@@ -137,10 +137,12 @@ func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
 			rows.free()
 		}
 	}
-	if err == nil && sum != m.head.sum {
-		err = errWrongSum
+	if err != nil {
+		return err
+	} else if sum != m.head.sum {
+		return errWrongSum
 	}
-	return errors.Join(err, m.stored.store(&rows, nil, m.head.generations))
+	return m.stored.store(&rows, nil, m.head.generations)
 }
 
 // ReadField reads a length and that many bytes, into buf if that has room. Without an error, the bytes are not nil.
