@@ -3,8 +3,7 @@
 //
 // It assumes the following of a real disk. Bytes written to a file are durable once [File.Sync] has returned nil. A
 // name that was created, renamed or removed is durable once [FS.SyncDir] of its folder has returned nil. Before that, a
-// power loss may keep any part of the changes, in any order, torn at 512-byte sectors. [Write.SaveWith] also assumes
-// that ext4 overwrites in place, and that a flush of a disk's cache covers every completed write.
+// power loss may keep any part of the changes, in any order, torn at 512-byte sectors.
 package disk
 
 import (

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 	"syscall"
 )
 
@@ -91,9 +90,6 @@ type osFile struct {
 	*os.File
 	writable bool
 	misses   missCounts
-	// device is the block device under the file if its file system is ext4, and otherwise 0. Only Linux looks that up, once.
-	device     uint64
-	findDevice sync.Once
 }
 
 func openOS(path string, flags int) (File, error) {

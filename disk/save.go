@@ -13,9 +13,6 @@ type Write struct {
 	File   File
 	Bytes  []byte
 	Offset int64
-	// Overwrites says that the whole range has been written and synced before, and that the file has not been truncated
-	// since.
-	Overwrites bool
 }
 
 // Saver is a [File] with its own implementation of [Write.Save].
@@ -42,8 +39,7 @@ func (w Write) Save() error {
 }
 
 // SaveWith writes and syncs w and other, which are for different files, on one thread. Where [Overlaps] holds for both
-// files, both writes go to the disk before either is synced. If other.Overwrites is set and both files are on one ext4
-// file system, one flush of the disk's cache serves both. It returns how much longer other took than w.
+// files, both writes go to the disk before either is synced. It returns how much longer other took than w.
 func (w Write) SaveWith(other Write) (longer time.Duration, err error) {
 	if made, longer, err := saveAtOnce(w, other); made {
 		return longer, err

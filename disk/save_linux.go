@@ -24,8 +24,6 @@ type rawWrite struct {
 	fd     uintptr
 	bytes  []byte
 	offset int64
-	// sharesFlush is set on the second write if the first file's sync will make it durable.
-	sharesFlush bool
 
 	// written is false if the write has failed, or was short.
 	written  bool
@@ -43,9 +41,6 @@ func saveAtOnce(writes ...Write) (made bool, longer time.Duration, err error) {
 			return false, 0, nil
 		}
 	}
-	if len(raw) == 2 && writes[1].Overwrites {
-		raw[1].sharesFlush = raw[0].file.ext4Device() != 0 && raw[0].file.ext4Device() == raw[1].file.ext4Device()
-	}
 	holdAndSave(raw, 0)
 	for _, w := range raw {
 		switch {
@@ -62,22 +57,6 @@ func saveAtOnce(writes ...Write) (made bool, longer time.Duration, err error) {
 		}
 	}
 	return true, time.Duration(raw[len(raw)-1].syncedAt - raw[0].syncedAt), nil
-}
-
-func (f *osFile) ext4Device() uint64 {
-	f.findDevice.Do(func() {
-		if conn, err := f.SyscallConn(); err == nil {
-			_ = conn.Control(func(fd uintptr) {
-				var file unix.Stat_t
-				var system unix.Statfs_t
-				// A network file system may report its server's type, but its device has no major number.
-				if unix.Fstat(int(fd), &file) == nil && unix.Fstatfs(int(fd), &system) == nil && system.Type == unix.EXT4_SUPER_MAGIC && unix.Major(file.Dev) != 0 {
-					f.device = file.Dev
-				}
-			})
-		}
-	})
-	return f.device
 }
 
 // holdAndSave pins the descriptors of writes[held:] so that they cannot be closed, and then saves all the writes. If a
@@ -126,28 +105,15 @@ func writeAll(writes []rawWrite) bool {
 // the kernel itself may do at any time. If that fails, the later wait reports the failure, so nothing depends on that
 // call.
 //
-// With sharesFlush, the second file needs no sync of its own. A sync writes a file's pages and the metadata that leads
-// to them, and then flushes the disk's cache. ext4 overwrites in place, so an overwrite needs no metadata. And a flush
-// covers every write that the device has completed, whichever file it was for
-// (Documentation/block/writeback_cache_control.rst). So an overwrite that has been written out before another file's
-// sync begins is durable when that sync ends. This does not hold where blocks are copied on write, as on Btrfs, ZFS, or
-// XFS after a reflink.
-//
 //go:nosplit
 //go:norace
 func syncAll(writes []rawWrite) {
-	const writeOut = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
-	first, last := &writes[0], &writes[len(writes)-1]
-	if last.sharesFlush {
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, first.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
-		_, _, last.failure = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, last.fd, 0, 0, writeOut, 0, 0)
-		last.sharesFlush = last.failure != syscall.ENOSYS && last.failure != syscall.EPERM // A sandbox may forbid the call.
-	} else if first != last {
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, last.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
+	if len(writes) > 1 {
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, writes[1].fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
 	}
 	for i := range writes {
 		w := &writes[i]
-		for again := !w.sharesFlush; again; again = w.failure == syscall.EINTR {
+		for again := true; again; again = w.failure == syscall.EINTR {
 			_, _, w.failure = syscall.RawSyscall6(unix.SYS_FDATASYNC, w.fd, 0, 0, 0, 0, 0)
 		}
 		w.syncedAt = nanotime()

@@ -79,7 +79,7 @@ func TestASaveFailsIfEitherFileDoes(t *testing.T) {
 		syscall.EBADF:  openToSave(t, path, os.O_RDONLY),
 		os.ErrClosed:   closed,
 	} {
-		good, bad := Write{File: sound, Bytes: []byte("x")}, Write{File: faulty, Bytes: []byte("x"), Overwrites: true}
+		good, bad := Write{File: sound, Bytes: []byte("x")}, Write{File: faulty, Bytes: []byte("x")}
 		_, asFirst := bad.SaveWith(good)
 		_, asSecond := good.SaveWith(bad)
 		for i, err := range []error{bad.Save(), asFirst, asSecond} {

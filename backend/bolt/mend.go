@@ -2,7 +2,12 @@ package bolt
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/grouptable"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
@@ -10,10 +15,15 @@ import (
 // bit does not explain the failed checksum. Open needs only an entry's key, and the correction shows that the key is
 // right. No second checksum confirms the corrected value, so it is not written back: reads of the entry keep failing as
 // damaged, and its replica replaces it.
+//
+// An entry of which the store has a copy may have any damage. The sum of all values' checksums then confirms the copy.
 func (b *instance) passOver(key, value []byte) []byte {
 	n := len(value) - 4
-	if _, _, isEntry := decodeEntryKey(key); !isEntry || n < 0 {
+	group, index, isEntry := decodeEntryKey(key)
+	if !isEntry || n < 0 {
 		return nil
+	} else if e := b.copyOf(group, index); e != nil {
+		return seal(key, backend.AppendEntry(nil, e))
 	}
 	body := bytes.Clone(value[:n])
 	if _, ok := onebit.Mend(body, checksum(key, body)^uint32(sealOf(value))); !ok {
@@ -23,4 +33,43 @@ func (b *instance) passOver(key, value []byte) []byte {
 		log.Error("one bit of an entry is wrong, and the entry is passed over; check the disk", "path", b.path, "key", key)
 	}
 	return seal(key, body)
+}
+
+// copyOf returns the newest entry at an index of a group's log in the store's copies of the last batches, or nil.
+func (b *instance) copyOf(group backend.GroupID, index uint64) (found *backend.Entry) {
+	for _, batch := range b.options.Copies {
+		for _, u := range batch.Updates {
+			if n := slices.IndexFunc(u.Entries, func(e backend.Entry) bool { return e.Index == index }); n >= 0 && u.Group == group {
+				found = &u.Entries[n]
+			}
+		}
+	}
+	return found
+}
+
+// commitBeforeCopies returns the meta page of the commit before the newest, if that commit is whole and the store has a
+// copy of every later batch. bbolt copies pages on write, so damage to a page of the newest commit leaves it intact.
+func commitBeforeCopies(o backend.Options, f disk.File, size int64) (_ meta, found bool) {
+	metas, err := readMetas(f, size)
+	if err != nil || len(metas) < 2 || len(o.Copies) == 0 {
+		return meta{}, false
+	}
+	trial := newInstance(o)
+	return metas[1], trial.load(f, size, metas[1]) == nil && o.CheckSequence(trial.head.sequence) == nil
+}
+
+// loadOrGoBack is load. If the newest commit is damaged, it loads the one before where it may. rewriteMeta then
+// erases the newer meta page.
+func (b *instance) loadOrGoBack(f disk.File, size int64, newest meta) error {
+	err := b.load(f, size, newest)
+	if !errors.Is(err, backend.ErrDamaged) || b.options.ReadOnly { // bbolt itself always opens the newest commit
+		return err
+	}
+	earlier, found := commitBeforeCopies(b.options, f, size)
+	if !found {
+		return err
+	}
+	b.groups, b.garbage = grouptable.NewPacked(), map[backend.GroupID]struct{}{}
+	b.dropped = newest
+	return b.load(f, size, earlier)
 }

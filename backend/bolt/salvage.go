@@ -36,7 +36,7 @@ func salvageFolder(o backend.Options) (_ backend.Remains, err error) {
 	}
 	var v salvager
 	var remains backend.Remains
-	if err = v.collect(f); err == nil {
+	if err = v.collect(o, f); err == nil {
 		remains, err = v.found.Remains(o, blobs, v.readPage, f.Close)
 	}
 	if err != nil {
@@ -45,7 +45,7 @@ func salvageFolder(o backend.Options) (_ backend.Remains, err error) {
 	return remains, err
 }
 
-func (v *salvager) collect(f disk.File) error {
+func (v *salvager) collect(o backend.Options, f disk.File) error {
 	size, err := f.Size()
 	if err != nil {
 		return err
@@ -53,6 +53,9 @@ func (v *salvager) collect(f disk.File) error {
 	m, err := newestMeta(f, size)
 	if err != nil {
 		return err
+	}
+	if earlier, found := commitBeforeCopies(o, f, size); found && newInstance(o).load(f, size, m) != nil {
+		m = earlier
 	}
 	v.walker = &walker{file: f, meta: m, seen: make([]bool, size/pageBytes)}
 	var leaf uint64 // 0 for a bucket that is inlined in its parent page

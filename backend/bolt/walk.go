@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io"
+	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -112,22 +113,32 @@ func (w *walker) walkBuckets(only []byte, visit visitor) error {
 }
 
 // newestMeta returns the meta page that bbolt will choose: the newer of those that pass their checksum.
-func newestMeta(file io.ReaderAt, size int64) (newest meta, err error) {
+func newestMeta(file io.ReaderAt, size int64) (meta, error) {
+	metas, err := readMetas(file, size)
+	if err != nil {
+		return meta{}, err
+	}
+	return metas[0], nil
+}
+
+// readMetas returns the one or two meta pages that pass their checksum, newest first.
+func readMetas(file io.ReaderAt, size int64) (metas []meta, _ error) {
 	for page := int64(0); page < 2 && size >= 2*pageBytes; page++ {
 		b, offset := make([]byte, 64), page*pageBytes+headerBytes
 		if _, err := file.ReadAt(b, offset); err != nil {
-			return meta{}, err
+			return nil, err
 		}
 		sum := fnv.New64a()
-		sum.Write(b[:56])
-		if sum.Sum64() == native.Uint64(b[56:]) && (newest.bytes == nil || native.Uint64(b[48:]) > native.Uint64(newest.bytes[48:])) {
-			newest = meta{offset, b}
+		if sum.Write(b[:56]); sum.Sum64() == native.Uint64(b[56:]) {
+			metas = append(metas, meta{offset, b})
 		}
 	}
-	if newest.bytes == nil {
-		return meta{}, malformed(0, "and page 1 both fail their checksums")
+	if len(metas) == 0 {
+		return nil, malformed(0, "and page 1 both fail their checksums")
+	} else if len(metas) == 2 && native.Uint64(metas[1].bytes[48:]) > native.Uint64(metas[0].bytes[48:]) {
+		slices.Reverse(metas)
 	}
-	return newest, nil
+	return metas, nil
 }
 
 func (w *walker) claim(first, count uint64) error {

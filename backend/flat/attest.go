@@ -36,10 +36,13 @@ func (in *instance) Attest() error {
 	})
 }
 
-// checkAttested refuses a log that ends before the position in SYNCED, or before Options.MinSequence. An unreadable
-// SYNCED is ignored, since it proves nothing and holds no data.
+// checkAttested refuses a log that ends before the position in SYNCED, or before Options.MinSequence. A SYNCED that
+// is missing or torn proves nothing.
 func (in *instance) checkAttested(end position) error {
-	b, _ := disk.ReadFile(in.options.FS, in.path(syncedName))
+	b, err := disk.ReadFile(in.options.FS, in.path(syncedName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if instance, synced, ok := syncguard.DecodeStamp(b); ok && instance == in.options.Instance && end.ordinal() < synced {
 		return damaged("the log has lost its end: it breaks off at byte %d of %s, and was synced beyond that", end.offset, segmentName(end.segment, logKind))
 	}

@@ -63,6 +63,7 @@ type instance struct {
 	fileBytes atomic.Int64 // of all files but the blobs
 
 	mended    []mendedByte // the repairs that Open has made in memory
+	dropsEnd  bool         // Open cuts synced batches off the log, since the store has copies of them
 	reclaimer reclaimer
 	writer    writer
 

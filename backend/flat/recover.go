@@ -142,6 +142,9 @@ func (in *instance) replayLog(at position) (doubt doubtful, err error) {
 				if errors.Is(err, backend.ErrDamaged) && in.options.Mend && !ok && in.mendFrame(s, walk) {
 					continue
 				}
+				if errors.Is(err, backend.ErrDamaged) && len(in.options.Copies) > 0 {
+					in.dropsEnd, err = true, in.options.CheckSequence(in.index.sequence)
+				}
 				return doubt, err
 			}
 			if err := in.index.replayBatch(f.body, position{s.id, walk.offset}); err != nil {
@@ -233,6 +236,11 @@ func (in *instance) resume(doubt doubtful) error {
 	if err := in.options.FS.SyncDir(in.options.Dir); err != nil {
 		return err
 	}
+	if in.dropsEnd {
+		if err := in.forgetDroppedEnd(); err != nil {
+			return err
+		}
+	}
 	for _, unused := range in.logsAfter(active.id) { // former spares
 		delete(in.segments, unused.id)
 		in.reclaimer.retired = append(in.reclaimer.retired, unused)
@@ -243,4 +251,19 @@ func (in *instance) resume(doubt doubtful) error {
 	in.options.Logger.Debug("flat: recovered", "dir", in.options.Dir, "sequence", in.index.sequence,
 		"groups", len(in.index.groups), "entries", in.index.entries, "segments", len(in.segments))
 	return in.writeMarker()
+}
+
+// forgetDroppedEnd durably removes what still says that the log went on beyond its tail: the later segments' frames, and
+// the position in SYNCED. The batches that the store writes again may end elsewhere.
+func (in *instance) forgetDroppedEnd() error {
+	for _, later := range in.logsAfter(in.tail.segment) {
+		if err := later.file.Truncate(0); err != nil {
+			return err
+		}
+		in.resize(later, 0)
+		if err := later.file.Sync(); err != nil {
+			return err
+		}
+	}
+	return disk.RemoveFile(in.options.FS, in.path(syncedName))
 }

@@ -97,7 +97,7 @@ func (b *instance) isDurable(table string) bool {
 // readDuplicate returns the contents of an sstable as its spare copy has them, or nil if that copy is missing or fails
 // its checksum.
 func (fsys *files) readDuplicate(through disk.FS, table string) []byte {
-	b, _ := disk.ReadFile(through, duplicateOf(table))
+	b, _ := disk.ReadFile(through, duplicateOf(table)) // An unread duplicate repairs nothing, and forbids nothing.
 	if end := len(b) - syncguard.StampBytes; end > 0 && bytes.Equal(b[end:], fsys.stampOf(table, b[:end])) {
 		return b[:end]
 	}
@@ -108,7 +108,7 @@ func (fsys *files) readDuplicate(through disk.FS, table string) []byte {
 // otherwise.
 func (fsys *files) lostContent(table string) []byte {
 	content := fsys.readDuplicate(fsys.FS, table)
-	if found, _ := disk.ReadFile(fsys.FS, table); bytes.Equal(found, content) {
+	if found, _ := disk.ReadFile(fsys.FS, table); bytes.Equal(found, content) { // An unread table is written again from its duplicate.
 		return nil
 	}
 	return content

@@ -72,7 +72,7 @@ func (fsys *files) dropDuplicateOfManifest() {
 			continue
 		}
 		if f, err := fsys.FS.Open(path); err == nil && errors.Join(f.Evict(), f.Close()) == nil {
-			if found, _ := disk.ReadFile(fsys.FS, path); bytes.HasPrefix(found, written) {
+			if found, _ := disk.ReadFile(fsys.FS, path); bytes.HasPrefix(found, written) { // An unread manifest keeps its duplicate.
 				_ = fsys.FS.Remove(duplicate) // if this fails, the duplicate is removed with the manifest
 			}
 		}
@@ -99,8 +99,8 @@ func (v *salvager) standInForManifest(list []disk.Info) {
 	if !slices.ContainsFunc(list, func(f disk.Info) bool { return strings.HasPrefix(f.Name, formatMarker) }) {
 		v.view.standIns[filepath.Join(dir, fmt.Sprint(formatMarker, "000001.", pebble.FormatValueSeparation.String()))] = memoryFile{}
 	}
-	original, _ := disk.ReadFile(v.options.FS, path) // A file that cannot be read has no records.
-	duplicate, _ := disk.ReadFile(v.options.FS, duplicatePath)
+	original, _ := disk.ReadFile(v.options.FS, path)           // A file that cannot be read has no records.
+	duplicate, _ := disk.ReadFile(v.options.FS, duplicatePath) // The same goes for the duplicate.
 	for _, m := range v.files.mended[path] {
 		if m.offset < int64(len(original)) {
 			original[m.offset] = m.value

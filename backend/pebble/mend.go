@@ -68,11 +68,11 @@ type mendedByte struct {
 // mendLog finds single flipped bits in the chunks of a log, or of a manifest if number is 0, and has Pebble's reads
 // return the corrected bytes. The file is not changed, since recovery copies its contents into tables. mendLog stops at
 // a repaired record that confirmed rejects. The commits are counted afterwards as always, so none can go missing
-// unnoticed.
-func (b *instance) mendLog(path string, number uint32, confirmed func(record []byte) bool) error {
+// unnoticed. It returns the offset at which the last sound record ends.
+func (b *instance) mendLog(path string, number uint32, confirmed func(record []byte) bool) (end int, _ error) {
 	log, err := disk.ReadFile(b.options.FS, path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	least, most := shortHeaderBytes, longHeaderBytes
 	if number == 0 {
@@ -108,9 +108,9 @@ func (b *instance) mendLog(path string, number uint32, confirmed func(record []b
 			b.options.Logger.Error("one bit of the log or the manifest is wrong, and is put right; check the disk", "path", path, "byte", mended[0].offset)
 			b.files.mended[path] = append(b.files.mended[path], mended...)
 		}
-		record, mended = record[:0], nil
+		record, mended, end = record[:0], nil, at
 	}
-	return nil
+	return end, nil
 }
 
 func headerBytes(b []byte) int {

@@ -49,8 +49,12 @@ func (b *instance) prepare() error {
 			newest, newestLog = number, info.Name
 		}
 		if o.Mend && isLog {
-			if err := b.mendLog(filepath.Join(dir, info.Name), uint32(number), isConfirmed); err != nil {
+			path := filepath.Join(dir, info.Name)
+			end, err := b.mendLog(path, uint32(number), isConfirmed)
+			if err != nil {
 				return err
+			} else if len(o.Copies) > 0 { // Pebble would refuse damage that a later record shows to have been synced.
+				b.files.ends[path] = int64(end)
 			}
 		}
 	}

@@ -92,7 +92,7 @@ func (v *salvager) collect(s settings) (backend.Remains, error) {
 		} else if strings.HasPrefix(list[i].Name, "MANIFEST-") {
 			// A repaired bit of the manifest needs no second checksum. The manifest only says where to look for
 			// entries, each of which is then checked.
-			err = v.mendLog(path, 0, func([]byte) bool { return true })
+			_, err = v.mendLog(path, 0, func([]byte) bool { return true })
 		} else if table, isDuplicate := tableOf(list[i].Name); isDuplicate {
 			err = v.collectLoose(v.files.readDuplicate(o.FS, filepath.Join(v.files.Dir, table)))
 		} else if filepath.Ext(path) == ".sst" {

@@ -88,7 +88,7 @@ type commit struct {
 func (v *salvager) appendCommits(commits []commit, path string, number uint32) ([]commit, error) {
 	log, err := disk.ReadFile(v.options.FS, path)
 	if err == nil {
-		err = v.mendLog(path, number, isConfirmed)
+		_, err = v.mendLog(path, number, isConfirmed)
 	}
 	for _, m := range v.files.mended[path] {
 		log[m.offset] = m.value

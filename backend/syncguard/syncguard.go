@@ -139,7 +139,10 @@ func checkInstance(o backend.Options) error {
 // RefuseOther fails if the folder is known to be another backend instance's. It is for a salvage, which goes on if
 // INSTANCE is lost.
 func RefuseOther(o backend.Options) error {
-	data, _ := disk.ReadFile(o.FS, filepath.Join(o.Dir, instanceName))
+	data, err := disk.ReadFile(o.FS, filepath.Join(o.Dir, instanceName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if instance, _, ok := DecodeStamp(data); ok {
 		return refuseOther(o, instance)
 	}
@@ -184,11 +187,12 @@ func (f *Folder) write() error {
 }
 
 // Recovered completes an Open in which the engine recovered the given number of durable commits. It returns ErrDamaged
-// if more were known to be synced. For a new backend instance it writes INSTANCE, and only from then on does the
+// if more were known to be synced, unless [backend.Options.Copies] makes up for them: call
+// [backend.Options.CheckSequence] first. For a new backend instance it writes INSTANCE, and only from then on does the
 // instance exist.
 func (f *Folder) Recovered(commits uint64) error {
 	o := f.options
-	if commits < f.synced {
+	if commits < f.synced && len(o.Copies) == 0 {
 		return fmt.Errorf("%w: %s holds %d commits, but %d were synced", backend.ErrDamaged, o.Dir, commits, f.synced)
 	}
 	f.synced = commits

@@ -57,11 +57,14 @@ func (s *Store) checkLaggingMirror() error {
 	}
 	found, r, sequence := s.peekAtMark(), s.current(), s.follower.Sequence()
 	verdict := freshness.Judge(freshness.Evidence{Record: r, Sequence: s.authority.Sequence(), Mark: found}).Disk
+	lacks, err := s.lacksCopied(s.follower)
 	switch {
 	case sequence == 0 || !r.InStep && !s.witnessStands():
 	case verdict == freshness.Current && found.Mirrored == r.Pair() && sequence < found.Sequence:
 		return mismatch(fmt.Sprintf("it was given the batches up to %d, and has lost those after %d", found.Sequence, sequence))
-	case s.lacksCopied(s.follower):
+	case err != nil:
+		return err
+	case lacks:
 		return mismatch(fmt.Sprintf("it was synced for each batch, and has lost those after %d", sequence))
 	}
 	return nil

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -137,20 +139,26 @@ func (s *Store) removeCopies(p record.Place) error {
 	return copyPathsOf(p, s.options.Dir).remove(s.fs)
 }
 
-// readCopies returns the intact content of the batch backup files that a primary backend has left, oldest first. An
-// unreadable file proves nothing, and is skipped.
-func (s *Store) readCopies(authority record.Place) (copies lastCopies) {
+// readCopies returns the intact content of the batch backup files that a primary backend has left, oldest first. If
+// the error matches [folder.ErrBadSector], it still returns what the other file holds.
+func (s *Store) readCopies(authority record.Place) (copies lastCopies, lost error) {
 	if !s.current().KeepsCopies() {
-		return nil
+		return nil, nil
 	}
 	for _, path := range copyPathsOf(authority, s.options.Dir) {
-		b, _ := disk.ReadFile(s.fs, path)
+		b, err := s.readEvidence(path)
+		if errors.Is(err, folder.ErrUnread) {
+			return nil, err
+		}
+		lost = errors.Join(lost, err)
 		if c, whole := decodeCopy(b, authority.Instance); whole {
 			copies = append(copies, c)
+		} else if b != nil && len(bytes.Trim(b, "\x00")) == 0 {
+			copies = append(copies, batchCopy{stamp: true})
 		}
 	}
 	slices.SortFunc(copies, func(a, b batchCopy) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return copies
+	return copies, lost
 }
 
 // copier backs up each batch of the primary backend in one of two files, so that a damaged last batch can be restored.
@@ -168,7 +176,7 @@ type copier struct {
 }
 
 // open creates the two backup files, or empties them. Everything that they held must already be synced in the primary
-// backend, and counted in the STORE file. They are emptied so that a copy which a start could not read cannot reappear
+// backend, and counted in the STORE file. They are emptied so that a copy in a bad sector cannot reappear
 // after its number has been given to another batch.
 func (c *copier) open(roomIsShort bool) (err error) {
 	if c.files[1] != nil {
@@ -213,7 +221,7 @@ func (c *copier) takes(batch backend.Batch, limit int, roomIsShort bool) bool {
 func (c *copier) prepare(content batchCopy) disk.Write {
 	turn := content.Sequence % 2
 	c.buffer = content.encode(c.buffer, c.authority)
-	return disk.Write{File: c.files[turn], Bytes: c.buffer, Overwrites: len(c.buffer) <= c.sizes[turn]}
+	return disk.Write{File: c.files[turn], Bytes: c.buffer}
 }
 
 // noteSize records the file's new size if the last prepared copy was saved, and returns err.

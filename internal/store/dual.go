@@ -148,7 +148,7 @@ func (s *Store) putDelivery(d *delivery) {
 	defer mirror.writing.Unlock()
 	err := mirror.put(d.batch, d.records)
 	if err == nil && !d.inCopy && s.witness.syncing.Load() == mirror {
-		err = spoiling(mirror.Attest())
+		err = mirror.confirm(d.batch.Sequence)
 	}
 	if err != nil {
 		_ = s.mark.VouchFor(0, everything) // at once, since the mirror may hold a wrong batch; the writer's next write of the watermark reports any error

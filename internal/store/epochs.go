@@ -12,6 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -112,8 +113,8 @@ func (s *Store) forgetEpochs() error {
 }
 
 // recallEpochs reads EPOCHS, and returns the function for [backend.Options.IsLastHistory]. It returns nil if the file
-// is missing or has lapsed.
-func (s *Store) recallEpochs() func(backend.GroupID, backend.Incarnation) bool {
+// is missing, is damaged or has lapsed.
+func (s *Store) recallEpochs() (isLastHistory func(backend.GroupID, backend.Incarnation) bool, _ error) {
 	boot, epochs := uint64(0), map[backend.GroupID]uint64{}
 	err := s.readSealed(epochsName, epochsMagic, func(in *field.Reader) {
 		boot = in.Uint()
@@ -122,8 +123,10 @@ func (s *Store) recallEpochs() func(backend.GroupID, backend.Incarnation) bool {
 			epochs[g] = in.Uint()
 		}
 	})
-	if err != nil || boot == 0 || boot != s.current().Boot {
-		return nil
+	if errors.Is(err, folder.ErrUnread) {
+		return nil, err
+	} else if err == nil && boot != 0 && boot == s.current().Boot {
+		isLastHistory = func(g backend.GroupID, i backend.Incarnation) bool { return epochs[g] == uint64(i.Epoch()) }
 	}
-	return func(g backend.GroupID, i backend.Incarnation) bool { return epochs[g] == uint64(i.Epoch()) }
+	return isLastHistory, nil
 }

@@ -1,13 +1,13 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
@@ -211,8 +211,14 @@ func (g *given) append(note []byte, instance, sequence uint64) []byte {
 // them.
 func (s *Store) recallGiven(mirror *instance) (*given, error) {
 	sequence := mirror.Sequence()
-	beside, _ := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))
-	synced, _ := disk.ReadFile(s.fs, s.notePathOf(sequence))
+	beside, err := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))
+	if err != nil {
+		return nil, err
+	}
+	synced, err := s.readEvidence(s.notePathOf(sequence))
+	if errors.Is(err, folder.ErrUnread) {
+		return nil, err
+	}
 	for _, note := range [...][]byte{beside, synced} {
 		file := field.NewReader(note)
 		file.Bytes()

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"maps"
 	"math"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -28,9 +30,11 @@ const (
 )
 
 // NoteInMemory records the kinds that this build keeps in memory. Call it once, before any replica starts.
-func (s *Store) NoteInMemory(kinds []string) {
-	levels, found, ok := s.readInMemory()
-	if !ok {
+func (s *Store) NoteInMemory(kinds []string) error {
+	levels, found, err := s.readInMemory()
+	if err != nil {
+		return err
+	} else if levels == nil {
 		levels = s.presumeInMemory()
 	}
 	for _, kind := range kinds {
@@ -39,23 +43,29 @@ func (s *Store) NoteInMemory(kinds []string) {
 	if s.inMemory.Store(&levels); !bytes.Equal(encodeInMemory(levels), found) {
 		s.saveInMemory()
 	}
+	return nil
 }
 
 func (s *Store) inMemoryPath() string { return filepath.Join(s.options.Dir, inMemoryName) }
 
-// readInMemory returns the levels in IN-MEMORY, and the file's bytes. It reports false if the file is missing or
+// readInMemory returns the levels in IN-MEMORY, and the file's bytes. The levels are nil if the file is missing or
 // damaged.
-func (s *Store) readInMemory() (levels map[string]backend.Level, found []byte, ok bool) {
-	found, _ = disk.ReadFile(s.fs, s.inMemoryPath())
-	levels, ok = decodeInMemory(found)
-	return levels, found, ok
+func (s *Store) readInMemory() (map[string]backend.Level, []byte, error) {
+	found, err := s.readEvidence(s.inMemoryPath())
+	if errors.Is(err, folder.ErrUnread) {
+		return nil, nil, err
+	} else if levels, ok := decodeInMemory(found); ok {
+		return levels, found, nil
+	}
+	return nil, found, nil
 }
 
-// saveInMemory writes IN-MEMORY. A failure only logs a warning, since a host with a full disk must start and go on. The
-// next start then uses presumeInMemory, unless a file from an earlier start exists.
+// saveInMemory writes IN-MEMORY. A host with a full disk must start and go on, so after a failure the writer tries again
+// before each batch. Until that succeeds, a start finds the earlier file, or uses presumeInMemory.
 func (s *Store) saveInMemory() {
-	if err := disk.ReplaceFile(s.fs, s.inMemoryPath(), encodeInMemory(*s.inMemory.Load())); err != nil {
-		s.log.Warn("could not record which kinds a build keeps in memory", "err", err)
+	err := disk.ReplaceFile(s.fs, s.inMemoryPath(), encodeInMemory(*s.inMemory.Load()))
+	if failedBefore := s.inMemoryUnsaved.Swap(err != nil); err != nil && !failedBefore {
+		s.log.Warn("could not record which kinds a build keeps in memory; will try again", "err", err)
 	}
 }
 

@@ -99,7 +99,7 @@ const (
 )
 
 // retryingReads returns a view of the disk that repeats each read which fails with EIO.
-func (s *Store) retryingReads(fsys disk.FS) disk.FS {
+func (s *Store) retryingReads(fsys disk.FS) folder.RetryingFS {
 	return folder.RetryingFS{FS: fsys, Now: s.options.Now, RealTime: s.realTime}
 }
 
@@ -181,7 +181,11 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 	var copies lastCopies
 	isMirror := p.Instance == r.Mirror.Instance
 	if !isMirror {
-		copies = s.readCopies(p)
+		if copies, err = s.readCopies(p); errors.Is(err, folder.ErrUnread) {
+			return err
+		} else if err != nil && !s.lostCopy.Swap(true) {
+			s.log.Error("a copy of one of the last batches is lost; check the disk", "err", err)
+		}
 	} else if !o.ReadOnly && r.KeepsCopies() {
 		if err := i.copier.discard(); err != nil {
 			return err
@@ -191,7 +195,9 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 	// Only the primary backend is repaired as it is opened. A second (mirror) backend's damage must be reported, and
 	// the mirror can be copied afresh.
 	if i.Backend, err = openReaching(driver, o); errors.Is(err, backend.ErrDamaged) && p.Created && p.Instance == r.Authority.Instance {
-		o.Mend = true
+		if o.Mend = true; copies.areComplete(s.found.Sequence) {
+			o.Copies = copies.last()
+		}
 		s.mended.Store(true)
 		i.Backend, err = openReaching(driver, o)
 	}
@@ -206,9 +212,12 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 		i.sharer, _ = i.Backend.(backend.Sharer) // a wrapper may hide it
 	}
 	if isMirror && i.Sequence() != 0 { // a mirror that is catching up has sync number 0
-		copies = s.copiesFor(i)
+		copies, _, err = s.copiesFor(i)
 	}
-	if err = i.putBack(copies, o.ReadOnly); err != nil {
+	if !errors.Is(err, folder.ErrUnread) { // After a bad sector, lacksCopied keeps the mirror from counting as complete.
+		err = i.putBack(copies, isMirror, o.ReadOnly)
+	}
+	if err != nil {
 		_ = i.Backend.Close()
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -15,7 +16,7 @@ import (
 // or rolls back to, a shorter log than a start would have had.
 
 // lastCopies is the intact content of the backup files of the primary backend's last two batches, oldest first. Each
-// holds a batch, or only records that it was synced.
+// holds a batch, or only records that it was synced. A file that was never written counts as such a record for batch 0.
 type lastCopies []batchCopy
 
 // leastSequence returns the lowest batch number at which the primary backend's log may end, such that the backup copies
@@ -39,28 +40,77 @@ func (copies lastCopies) after(sequence uint64) (batches []backend.Batch) {
 	return batches
 }
 
+// last returns the newest copies that are consecutive batches. It returns none if the newest only records a sync.
+func (copies lastCopies) last() []backend.Batch { return copies.after(copies.leastSequence()) }
+
+// areComplete reports whether no batch after the copies can have been acknowledged, so that a log may be cut back and
+// written again from them. The next batch would have replaced the older of the two. That one may be blank, if the newer is
+// the first since the store's start. known is the batch number in STORE.
+func (copies lastCopies) areComplete(known uint64) bool {
+	if len(copies) < 2 || copies[1].Sequence < known {
+		return false
+	}
+	return copies[1].Sequence == copies[0].Sequence+1 || copies[0].Sequence == 0 && copies[1].Sequence <= known+1
+}
+
+// rewrite returns a batch that writes those entries of the copies again which a backend holds, but reads as damaged. It has
+// no updates if there are none.
+func (copies lastCopies) rewrite(b backend.Backend) backend.Batch {
+	repair, tails := backend.Batch{Sequence: b.Sequence()}, map[backend.GroupID][]backend.Entry{}
+	held := slices.DeleteFunc(copies.last(), func(batch backend.Batch) bool { return batch.Sequence > repair.Sequence })
+	if len(held) == 0 || held[len(held)-1].Sequence != repair.Sequence {
+		return repair
+	}
+	for _, batch := range held {
+		for n := range batch.Updates {
+			u := &batch.Updates[n]
+			if stored, err := b.Replica(u.Group); err == nil {
+				e := extentOf(stored)
+				tails[u.Group] = slices.Concat(e.holds(tails[u.Group], leavesIntact(u)), e.holds(u.Entries, everything))
+			}
+		}
+	}
+	for _, g := range slices.Sorted(maps.Keys(tails)) {
+		if tail := tails[g]; len(tail) > 0 {
+			if _, err := b.Entries(g, tail[0].Index, tail[len(tail)-1].Index, math.MaxInt32); errors.Is(err, backend.ErrDamaged) {
+				repair.Updates = append(repair.Updates, backend.Update{Group: g, Cut: tail[0].Index, Entries: tail})
+			}
+		}
+	}
+	return repair
+}
+
 // copiesFor returns those backup copies of the primary's last batches that may also be restored into the backend that
 // is kept for a rollback. That needs the durable record that this backend has every acknowledged write, since nothing
 // else shows that its batch number still refers to one of the primary's batches. If that record is the file WITNESS, a
 // batch whose checksum file was not synced is left out: it was not acknowledged, and the backend could not be checked
 // against anything after it.
-func (s *Store) copiesFor(mirror *instance) lastCopies {
+//
+// It also returns all the copies. Its error is like that of readCopies.
+func (s *Store) copiesFor(mirror *instance) (own, all lastCopies, err error) {
 	r := s.current()
-	return slices.DeleteFunc(s.readCopies(r.Authority), func(c batchCopy) bool {
-		if c.wayBack != mirror.id || r.InStep {
-			return c.wayBack != mirror.id
+	all, err = s.readCopies(r.Authority)
+	for _, c := range all {
+		applies := c.wayBack == mirror.id
+		if applies && !r.InStep {
+			replicas, unlisted := mirror.Replicas()
+			noted, unread := s.hasSyncedNote(c.Sequence)
+			applies, err = noted && unlisted == nil && !allStale(replicas) && s.witnessStands(), errors.Join(err, unread) // see openMirrorAlone
 		}
-		replicas, err := mirror.Replicas()
-		return err != nil || allStale(replicas) || !s.witnessStands() || !s.hasSyncedNote(c.Sequence) // see openMirrorAlone
-	})
+		if applies {
+			own = append(own, c)
+		}
+	}
+	return own, all, err
 }
 
 // lacksCopied reports whether the batch backup files show that the second backend lacks a batch which it was recorded
-// as having synced.
-func (s *Store) lacksCopied(mirror *instance) bool {
+// as having synced. With an error, it may lack one although the result is false.
+func (s *Store) lacksCopied(mirror *instance) (bool, error) {
 	sequence := mirror.Sequence()
-	return slices.ContainsFunc(s.readCopies(s.current().Authority), func(c batchCopy) bool { return sequence < c.Sequence-1 }) ||
-		slices.ContainsFunc(s.copiesFor(mirror), func(c batchCopy) bool { return sequence < c.Sequence })
+	own, all, err := s.copiesFor(mirror)
+	return slices.ContainsFunc(all, func(c batchCopy) bool { return sequence+1 < c.Sequence }) ||
+		slices.ContainsFunc(own, func(c batchCopy) bool { return sequence < c.Sequence }), err
 }
 
 // openReaching opens a backend, and refuses it if its log ends before o.MinSequence, in case the driver has not checked
@@ -77,10 +127,15 @@ func openReaching(driver backend.Driver, o backend.Options) (backend.Backend, er
 	return b, nil
 }
 
-// putBack restores into a newly opened backend the batches that it lacks, from their backup copies. With onlyShown it
-// overlays them in memory instead of writing them.
-func (i *instance) putBack(copies lastCopies, onlyShown bool) (err error) {
+// putBack restores into a newly opened backend the batches that it lacks, from their backup copies, and in a primary
+// backend also their damaged entries. With onlyShown it overlays them in memory instead of writing them.
+func (i *instance) putBack(copies lastCopies, isMirror, onlyShown bool) (err error) {
 	batches := copies.after(i.Sequence())
+	if !isMirror {
+		if repair := copies.rewrite(i.Backend); len(repair.Updates) > 0 {
+			batches = slices.Insert(batches, 0, repair)
+		}
+	}
 	if len(batches) == 0 {
 		return nil
 	} else if onlyShown {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/freshness"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
@@ -33,11 +34,13 @@ func (s *Store) addBackends(e *freshness.Evidence) error {
 	r, sequence := s.current(), s.authority.Sequence()
 	e.Record, e.Sequence = r, sequence
 	byMark := freshness.Judge(*e).Disk
-	if s.recallUnseen(); byMark == freshness.Current || !r.Mirror.Exists() {
-		return nil
+	if err := s.recallUnseen(); err != nil || byMark == freshness.Current || !r.Mirror.Exists() {
+		return err
 	}
 	mirrored, err := s.lookAt(r, sequence)
-	if err != nil && r.Mirror.Created {
+	if errors.Is(err, folder.ErrUnread) && r.Mirror.Parent == "" { // Only a mirror on another volume may be looked at later.
+		return err
+	} else if err != nil && (r.Mirror.Created || errors.Is(err, folder.ErrUnread)) {
 		s.log.Warn("could not see whether the mirror is newer than the authority; will look again when it is opened", "err", err)
 		if s.mirror.unseen.instance != r.Mirror.Instance {
 			s.mirror.unseen = unseenMirror{r.Mirror.Instance, sequence}
@@ -66,24 +69,11 @@ func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 	p := r.Mirror
 	p.Created = true // a restored STORE may date from before the mirror was created
 	look := func() {
-		if noted := s.readReached(r); noted > authority {
-			seen <- sight{sequence: noted + 1}
-			return
-		} else if _, linked := s.options.driver(p.Backend); !linked {
-			seen <- sight{}
-			return
+		sequence, err := s.sequenceOf(p, r, authority)
+		if err != nil { // a transient error must not hide the mirror, so it is read once more
+			sequence, err = s.sequenceOf(p, r, authority)
 		}
-		i, _, err := s.openInstance(p, readOnly)
-		if err != nil { // a transient error must not hide the mirror, so it is opened once more
-			i, _, err = s.openInstance(p, readOnly)
-		}
-		if err != nil {
-			seen <- sight{err: err}
-			return
-		}
-		sequence := i.Sequence()
-		_ = i.Close() // nothing was written
-		seen <- sight{sequence: sequence}
+		seen <- sight{sequence, err}
 	}
 	var timeout <-chan time.Time
 	if s.realTime {
@@ -98,6 +88,25 @@ func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 	case <-timeout:
 		return 0, fmt.Errorf("it has not opened in %v", lookPatience)
 	}
+}
+
+// sequenceOf is one attempt of lookAt, for r's second backend at p.
+func (s *Store) sequenceOf(p record.Place, r *record.Record, authority uint64) (uint64, error) {
+	noted, unread := s.readReached(r)
+	if noted > authority {
+		return noted + 1, nil
+	} else if _, linked := s.options.driver(p.Backend); !linked {
+		return 0, unread
+	}
+	i, _, err := s.openInstance(p, readOnly)
+	if err != nil {
+		return 0, err
+	}
+	defer i.Close() // nothing was written
+	if sequence := i.Sequence(); sequence > authority+1 || unread == nil {
+		return sequence, nil
+	}
+	return 0, unread
 }
 
 // keepNewerMirror protects from deletion a second backend that may hold the last copy of acknowledged writes. It may
@@ -122,7 +131,11 @@ func (m *mirror) checkNotNewer() error {
 	if m.unseen.instance == m.place.Instance {
 		authority = m.unseen.authority
 	}
-	mirrored := max(m.Sequence(), s.readReached(s.current())+1)
+	reached, err := s.readReached(s.current())
+	if err != nil {
+		return err
+	}
+	mirrored := max(m.Sequence(), reached+1)
 	if mirrored <= authority+1 {
 		return m.forgetUnseen()
 	}
@@ -137,7 +150,9 @@ func (m *mirror) checkUnseen(dropped record.Place) error {
 	}
 	s, r, authority := m.s, m.s.current().Clone(), m.unseen.authority
 	r.Mirror = dropped
-	if mirrored, err := s.lookAt(r, authority); err == nil && mirrored > authority+1 {
+	if mirrored, err := s.lookAt(r, authority); errors.Is(err, folder.ErrUnread) {
+		return err
+	} else if err == nil && mirrored > authority+1 {
 		return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(dropped, mirrored, authority)))
 	}
 	return nil

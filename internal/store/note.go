@@ -33,11 +33,6 @@ func (s *Store) noteOwner(name string, id uint64) []byte {
 	return field.AppendBytes(field.AppendUint(field.AppendUint(nil, id), s.current().ClusterID), name)
 }
 
-// readSealed is [record.ReadSealed] for a file in the store's folder.
-func (s *Store) readSealed(name, magic string, decode func(*field.Reader)) error {
-	return record.ReadSealed(s.retryingReads(s.fs), filepath.Join(s.options.Dir, name), magic, decode)
-}
-
 // SaveNote durably replaces a small file that the application keeps in the store.
 func (s *Store) SaveNote(name string, data []byte) error {
 	s.noteMu.Lock()

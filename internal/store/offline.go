@@ -156,10 +156,11 @@ func (s *Store) export(p record.Place, w io.Writer) error {
 	for i := range readable.replicas {
 		groups = append(groups, readable.replicas[i].Group)
 	}
-	sources := []backend.Source{readable}
-	if inMemory, _, ok := s.readInMemory(); ok {
-		sources = append(sources, carrier(inMemory, groups))
+	inMemory, _, err := s.readInMemory()
+	if err != nil {
+		return err
 	}
+	sources := []backend.Source{readable, carrier(inMemory, groups)}
 	switch err := backend.ExportParts(s.beginBackup(w), slices.Values(sources)); {
 	case err != nil:
 		return err

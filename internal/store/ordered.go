@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -58,13 +59,17 @@ func (s *Store) forgetOrder(o *order) error {
 }
 
 // recallOrder reads the operator's waiting command from the file ORDERED, and must be called before a start changes the
-// STORE file. An unreadable file counts as no command.
-func (s *Store) recallOrder() {
-	b, _ := disk.ReadFile(s.fs, s.orderedPath())
+// STORE file. A damaged file counts as no command.
+func (s *Store) recallOrder() error {
+	b, err := s.readEvidence(s.orderedPath())
+	if errors.Is(err, folder.ErrUnread) {
+		return err
+	}
 	body, err := record.Unseal(b, orderedMagic)
 	if in, r := field.NewReader(body), s.current(); err == nil && slices.Contains([]uint64{in.Uint(), in.Uint()}, r.Boot) && in.Uint() == r.Mirror.Instance {
 		s.ordered.Store(&order{to: string(in.Bytes()), dir: string(in.Bytes())})
 	}
+	return nil
 }
 
 func (s *Store) resumeOrder() {

@@ -6,9 +6,11 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -115,9 +117,9 @@ func (s *Store) hasCopyIn(dir string) bool {
 	if disk.SameFile(fsys, dir, s.options.Dir) || disk.Lost(fsys, path, nil) {
 		return false
 	}
-	b, _ := disk.ReadFile(fsys, path)
+	b, unread := disk.ReadFile(fsys, path)
 	theirs, err := record.Decode(b)
-	return err != nil || theirs.Host == s.current().Host && theirs.Cluster == s.current().Cluster
+	return unread != nil || err != nil || theirs.Host == s.current().Host && theirs.Cluster == s.current().Cluster
 }
 
 // lockForDeletion is like lockAsOwner, but also refuses a host that has not taken the instance over, while the owner's
@@ -131,7 +133,10 @@ func (s *Store) lockForDeletion(o *outside, p record.Place) error {
 		return err
 	}
 	fsys, dir := s.options.FS, p.Dir(s.options.Dir)
-	folder, path, _ := s.readOwner(p)
+	folder, path, err := s.readOwner(p)
+	if ignoreAbsent(err) != nil {
+		return err
+	}
 	if folder != 0 && s.hasCopyIn(path) {
 		return fmt.Errorf("%w: %s was last used by the store in %q, of which this is a copy. If the host has moved here for good, empty that folder", ErrWrongStore, dir, path)
 	}
@@ -190,22 +195,27 @@ func (s *Store) isOwnFolder(dir string) bool {
 
 // storeAround returns the folder of this store, or of a copy of it, that is or contains path. It returns "" if there is
 // none.
-func (s *Store) storeAround(path string) (folder string) {
+func (s *Store) storeAround(path string) (store string, unread error) {
 	s.findAbove(path, func(dir string) bool {
-		b, _ := disk.ReadFile(disk.OS(), filepath.Join(dir, record.Name))
-		if r, err := record.Decode(b); err == nil && r.Host == s.options.Host && r.Cluster == s.options.Cluster {
-			folder = dir
+		b, err := folder.ReadEvidence(s.retryingReads(disk.OS()), filepath.Join(dir, record.Name))
+		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EISDIR) && !errors.Is(err, syscall.ENOTDIR) { // Those are no STORE of this host.
+			unread = err
 		}
-		return folder != ""
+		if r, err := record.Decode(b); err == nil && r.Host == s.options.Host && r.Cluster == s.options.Cluster {
+			store = dir
+		}
+		return store != "" || unread != nil
 	})
-	return folder
+	return store, unread
 }
 
 // admitPlace refuses a backend that lies inside another copy of this store. An earlier build could name a backend by an
 // absolute path inside the store's folder, and a copy of the store would then use the original's files. After a real
 // move the original is empty, so nothing is refused. A start does not check its mirror, whose volume may hang.
 func (s *Store) admitPlace(p record.Place) error {
-	if store := s.storeAround(p.Parent); store != "" && !s.isOwnFolder(store) {
+	if store, err := s.storeAround(p.Parent); err != nil {
+		return err
+	} else if store != "" && !s.isOwnFolder(store) {
 		return fmt.Errorf("%w: its backend %s lies in another copy of this store; nothing was changed. If the host has moved here for good, remove only %s, "+
 			"and do not empty that folder until you have migrated out of that backend and dropped it",
 			ErrWrongStore, p.Dir(s.options.Dir), filepath.Join(store, record.Name))

@@ -83,15 +83,15 @@ func overwrite(fsys disk.FS, path string, content []byte) error {
 // beside the second backend, or 0. A forced rollback lowers the primary's number, and an earlier build may then pair
 // the same two backends again without updating the file. So the file is ignored if the STORE file was written later and
 // yet has a lower number.
-func (s *Store) readReached(r *record.Record) uint64 { return s.reachedBeside(r.Mirror, r) }
+func (s *Store) readReached(r *record.Record) (uint64, error) { return s.reachedBeside(r.Mirror, r) }
 
-func (s *Store) reachedBeside(p record.Place, r *record.Record) uint64 {
+func (s *Store) reachedBeside(p record.Place, r *record.Record) (uint64, error) {
 	if r.Mirror.Parent == r.Authority.Parent {
-		return 0
+		return 0, nil
 	}
-	b, _ := disk.ReadFile(s.fs, p.ReachedPath(s.options.Dir))
+	b, err := s.readEvidence(p.ReachedPath(s.options.Dir))
 	if n, ok := record.DecodeNumbers(b, reachedMagic, 3); ok && n[0] == r.Pair() && (s.found.Generation <= n[2] || s.found.Sequence >= n[1]) {
-		return n[1]
+		return n[1], nil
 	}
-	return 0
+	return 0, err
 }

@@ -288,9 +288,12 @@ func (s *Store) removeLastBatchNotes() {
 // batch correctly. marked comes from the watermark file, or is the constant witnessed.
 func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	sequence := mirror.Sequence()
+	if marked == witnessed {
+		if lacks, err := s.lacksCopied(mirror); lacks || err != nil {
+			return false
+		}
+	}
 	switch {
-	case marked == witnessed && s.lacksCopied(mirror):
-		return false
 	case marked != everything && s.recordVouchesFor(mirror) && (marked == witnessed || sequence >= marked):
 		return true
 	case marked == witnessed:
@@ -298,7 +301,10 @@ func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	case sequence < marked:
 		return false
 	}
-	b, _ := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))
+	b, err := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))
+	if err != nil {
+		return false
+	}
 	noted, same := matchesNote(mirror, b)
 	return same || !noted && sequence == marked // without a note, the last batch was acknowledged, and so was compared
 }

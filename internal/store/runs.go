@@ -24,7 +24,10 @@ var ErrOld = errors.New("the store is an old copy")
 // It is called before the start advances the disk's counters, so that no number of starts can bring an old disk up to
 // the position that a peer has recorded for it.
 func (s *Store) beginRun(boot uint64) (unrecordedRun bool, _ error) {
-	past := s.history.Recover(runs.Point{Generation: s.found.Generation, Sequence: s.sequence})
+	past, err := s.history.Recover(runs.Point{Generation: s.found.Generation, Sequence: s.sequence})
+	if err != nil {
+		return false, err
+	}
 	unrecordedRun = !past.Has(s.current().Boot)
 	if err := s.peers.Begin(boot, s.opened, unrecordedRun); err != nil {
 		return false, err

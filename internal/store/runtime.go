@@ -50,8 +50,7 @@ const (
 
 // recallRuntimeDir returns the folder that RUNTIME names, or "" if the file is missing or damaged.
 func (s *Store) recallRuntimeDir() string {
-	b, _ := disk.ReadFile(s.fs, filepath.Join(s.options.Dir, runtimeName))
-	dir, _ := record.Unseal(b, runtimeMagic)
+	dir, _ := record.Unseal(s.readPermit(filepath.Join(s.options.Dir, runtimeName)), runtimeMagic)
 	return string(dir)
 }
 

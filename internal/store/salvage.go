@@ -98,7 +98,18 @@ func (s *Store) openRemains(p record.Place) (backend.Remains, error) {
 	if driver.Salvage == nil {
 		return nil, fmt.Errorf("the backend %s has no way to", p.Backend)
 	}
-	return driver.Salvage(backend.Options{Dir: p.Dir(s.options.Dir), Instance: p.Instance, FS: s.fs, IsLastHistory: s.recallEpochs(), Logger: s.log.With("backend", p.Backend)})
+	copies, err := s.readCopies(p)
+	if errors.Is(err, folder.ErrUnread) {
+		return nil, err
+	}
+	isLastHistory, err := s.recallEpochs()
+	if err != nil {
+		return nil, err
+	}
+	return driver.Salvage(backend.Options{
+		Dir: p.Dir(s.options.Dir), Instance: p.Instance, FS: s.fs, Logger: s.log.With("backend", p.Backend),
+		IsLastHistory: isLastHistory, MinSequence: copies.leastSequence(), Copies: copies.last(),
+	})
 }
 
 // copyRemains fills a new backend with the readable parts of a damaged one, and marks the replicas as out of date.

@@ -258,22 +258,22 @@ func TestEPOCHSVouchesOnlyForTheLastHistory(t *testing.T) {
 	recovered := old
 	recovered.Incarnation += 1 << 32
 	c.write(backend.Update{Group: 1, Erase: true, State: &recovered})
-	if isLast := c.recallEpochs(); isLast(1, old.Incarnation) || !isLast(1, recovered.Incarnation) {
+	if isLast, _ := c.recallEpochs(); isLast(1, old.Incarnation) || !isLast(1, recovered.Incarnation) {
 		t.Fatal("the group's epoch has outlasted a change of history")
 	}
 	for _, state := range []*backend.State{&old, &recovered} {
 		c.write(backend.Update{Group: 1, Erase: true, State: state})
-		if isLast := c.recallEpochs(); isLast(1, old.Incarnation) || isLast(1, recovered.Incarnation) {
+		if isLast, _ := c.recallEpochs(); isLast(1, old.Incarnation) || isLast(1, recovered.Incarnation) {
 			t.Fatal("the file vouches for a history that the replica has had twice")
 		}
 	}
 	c.crash(true)
 	c.open()
-	if isLast := c.recallEpochs(); isLast(1, old.Incarnation) || !isLast(1, recovered.Incarnation) {
+	if isLast, _ := c.recallEpochs(); isLast(1, old.Incarnation) || !isLast(1, recovered.Incarnation) {
 		t.Fatal("a start has recorded the wrong history")
 	}
 	c.must(c.amend(func(r *record.Record) error { r.Boot++; return nil }))
-	if c.recallEpochs() != nil {
+	if isLast, _ := c.recallEpochs(); isLast != nil {
 		t.Fatal("the file has outlasted a start of an earlier build")
 	}
 }

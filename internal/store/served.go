@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -47,12 +48,14 @@ func (s *Store) keepIfServedLater(p record.Place) error {
 	if p.Parent == "" {
 		return nil
 	}
-	served, ok := s.readServed(p)
+	served, ok, err := s.readServed(p)
 	if !ok {
-		return nil
+		return err
 	}
 	past, err := s.history.Read() // from the disk, since an offline tool begins no run
-	if err != nil {
+	if errors.Is(err, folder.ErrUnread) {
+		return err
+	} else if err != nil { // RUNS is damaged, so only the batch numbers can tell
 		return nil
 	}
 	if past.Covers(served) {
@@ -67,13 +70,13 @@ func (s *Store) keepIfServedLater(p record.Place) error {
 	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(p, 0, sequence)))
 }
 
-func (s *Store) readServed(p record.Place) (runs.Point, bool) {
-	b, _ := disk.ReadFile(s.fs, p.ServedPath())
+func (s *Store) readServed(p record.Place) (_ runs.Point, found bool, _ error) {
+	b, err := s.readEvidence(p.ServedPath())
 	n, ok := record.DecodeNumbers(b, servedMagic, 3)
 	if !ok {
-		return runs.Point{}, false
+		return runs.Point{}, false, err
 	}
-	return runs.Point{Store: n[0], Run: n[1], Generation: n[2]}, true
+	return runs.Point{Store: n[0], Run: n[1], Generation: n[2]}, true, nil
 }
 
 // forgetServedEarlier is for a start that has found no RUNS file, the history of the store's starts. It deletes the
@@ -85,7 +88,7 @@ func (s *Store) forgetServedEarlier() {
 		return
 	}
 	for _, p := range s.current().MirrorsOutside() {
-		if served, ok := s.readServed(p); ok && served.Generation <= s.found.Generation {
+		if served, ok, _ := s.readServed(p); ok && served.Generation <= s.found.Generation { // An unread file stays, and protects its backend.
 			_ = s.forgetServed(p) // keepIfServedLater tries again
 		}
 	}

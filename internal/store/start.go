@@ -27,7 +27,9 @@ func (s *Store) start() error {
 	if err := s.recallFoundings(s.ClusterID()); err != nil {
 		return err
 	}
-	s.recallOrder()
+	if err := s.recallOrder(); err != nil {
+		return err
+	}
 	evidence, boot, err := s.gatherEvidence()
 	if err != nil {
 		return err
@@ -109,7 +111,7 @@ func (s *Store) gatherEvidence() (e freshness.Evidence, boot uint64, err error) 
 		return e, 0, err
 	}
 	e.MemoryRestored = e.MemoryRestored || restored
-	e.ShownOld, e.TakenUpStale, e.TrustDisk = s.history.AwaitsRenewal(), s.current().JustTakenUp(), s.options.TrustDisk
+	e.ShownOld, e.TakenUpStale, e.TrustDisk = s.history.AwaitsRenewal(), s.current().JustTakenUp(), s.options.TrustDisk && !s.lostCopy.Load()
 	for i := range s.opened {
 		e.AnyProven = e.AnyProven || s.opened[i].Standing == backend.Proven
 		e.AnyUnproven = e.AnyUnproven || s.opened[i].Standing == backend.Unproven
@@ -149,6 +151,9 @@ func (s *Store) markStart(complete, witnessInRecord, memoryRestored bool) error 
 		first.Mirrored = s.current().Pair()
 	}
 	if err := s.mark.KeepCompanions(memoryRestored); err != nil {
+		return err
+	}
+	if err := s.mark.RecallTallies(); err != nil {
 		return err
 	}
 	if err := s.keepMark(first); err != nil {

@@ -27,15 +27,16 @@ func (s *Store) unseenPath() string { return filepath.Join(s.options.Dir, unseen
 
 // recallUnseen reads the file UNSEEN, which names a second backend that an earlier start could not open. It must be
 // called before the STORE file is changed.
-func (s *Store) recallUnseen() {
+func (s *Store) recallUnseen() error {
 	r := s.current()
 	if len(r.MirrorsOutside()) == 0 {
-		return
+		return nil
 	}
-	b, _ := disk.ReadFile(s.retryingReads(s.fs), s.unseenPath())
+	b, err := s.readEvidence(s.unseenPath())
 	if n, ok := record.DecodeNumbers(b, unseenMagic, 3); ok && (r.Generation == n[0] || r.Generation+1 == n[0]) && r.HasMirrorOutside(n[1]) {
 		s.mirror.unseen = unseenMirror{n[1], n[2]}
 	}
+	return err
 }
 
 // carryUnseen rewrites UNSEEN for the record that is about to be installed. A failure only logs a warning, since a full

@@ -89,8 +89,7 @@ func (s *Store) verifiedPath() string { return filepath.Join(s.options.Dir, veri
 // readVerified reads the file VERIFIED. It returns the zero value if the file is missing, is unreadable, or describes
 // another backend than the present second one.
 func (s *Store) readVerified() verified {
-	b, _ := disk.ReadFile(s.fs, s.verifiedPath())
-	if v, ok := decodeVerified(b); ok && v.mirror == s.current().Mirror.Instance {
+	if v, ok := decodeVerified(s.readPermit(s.verifiedPath())); ok && v.mirror == s.current().Mirror.Instance {
 		return v
 	}
 	return verified{}

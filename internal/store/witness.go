@@ -26,9 +26,9 @@ import (
 // batch.
 //
 // The writer must be able to remove WITNESS however the mirror fails, so the file lies beside the primary backend. So
-// do the notes of the last two batches. A mirror whose volume has been restored to more than one batch earlier
-// therefore matches neither note, unless the roles have changed since. What the notes cannot show, the file REACHED
-// beside the primary shows within a second (reached.go).
+// do the two files of notes. A mirror that has been restored to an earlier batch matches neither note, or lacks a batch
+// that has a copy, unless the roles have changed since. What the notes cannot show, the file REACHED beside the primary
+// shows within a second (reached.go).
 
 const (
 	witnessMagic = "AFLOATW1"
@@ -208,6 +208,20 @@ func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
 	return disk.Write{File: f, Bytes: note}.Save()
 }
 
+// confirm durably records that the backend kept for a rollback has synced a batch of which there is no copy. If the batch
+// has a note, that replaces the note of the batch before. Unlike a stamp in the backend's own folder, it then also
+// shows a restore of that folder by one batch. The caller holds i.writing.
+func (i *instance) confirm(sequence uint64) error {
+	s := i.store
+	if _, noted := openNote(i.note, sequence); !noted || s.current().KeepsCopies() {
+		return spoiling(i.Attest())
+	}
+	if s.syncNote(sequence+1, i.note) != nil {
+		s.witness.syncing.Store(nil) // so the writer removes the witness
+	}
+	return nil
+}
+
 // keepWitnessTrue is called before each batch is acknowledged. Unless the second backend has synced the batch, it
 // durably removes the record which says that this backend has every acknowledged write. d is the batch's write to that
 // backend, or nil, and taken says whether the write succeeded.
@@ -260,8 +274,7 @@ func (s *Store) takenUpOnAWitness() bool {
 
 func (s *Store) witnessNames(authority, mirror record.Place) bool {
 	boot := s.current().Boot
-	b, _ := disk.ReadFile(s.fs, authority.WitnessPath(s.options.Dir))
-	n, ok := record.DecodeNumbers(b, witnessMagic, 4)
+	n, ok := record.DecodeNumbers(s.readPermit(authority.WitnessPath(s.options.Dir)), witnessMagic, 4)
 	return ok && n[0] == authority.Instance && n[1] == mirror.Instance && boot != 0 && slices.Contains(n[2:], boot)
 }
 
@@ -272,15 +285,14 @@ func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
 	return same
 }
 
-func (s *Store) hasSyncedNote(sequence uint64) bool {
-	b, _ := disk.ReadFile(s.fs, s.notePathOf(sequence))
+func (s *Store) hasSyncedNote(sequence uint64) (bool, error) {
+	b, err := s.readEvidence(s.notePathOf(sequence))
 	_, whole := openNote(b, sequence)
-	return whole
+	return whole, err
 }
 
 func (s *Store) compareWithNoteBeside(authority record.Place, mirror backend.Backend) (noted, same bool) {
-	b, _ := disk.ReadFile(s.fs, noteBeside(authority.WitnessPath(s.options.Dir), mirror.Sequence()))
-	return matchesNote(mirror, b)
+	return matchesNote(mirror, s.readPermit(noteBeside(authority.WitnessPath(s.options.Dir), mirror.Sequence())))
 }
 
 // removeWitnessOf deletes the file WITNESS and the batch checksum files that lie beside an abandoned backend in another

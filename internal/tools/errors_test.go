@@ -34,12 +34,12 @@ func TestNoFailureIsPassedOver(t *testing.T) {
 	for _, p := range shipped {
 		for _, file := range p.Syntax {
 			for node := range ast.Preorder(file) {
-				if step := steps.afterAFailure(p.TypesInfo, node); step != nil && !isMeant(p.Fset, file, step) {
+				if step := steps.afterAFailure(p.TypesInfo, node); step != nil && commentBeside(p.Fset, file, step) != meant {
 					t.Errorf("%v: %s runs although an earlier argument has failed; check that error first, or end the line with the comment %q",
 						p.Fset.Position(step.Pos()), types.ExprString(step.Fun), meant)
 				}
-				if keepsEvidence.MatchString(p.PkgPath) && dropsErrorOfRead(p.TypesInfo, node) {
-					t.Errorf("%v: a file that cannot be read would count as absent; handle the error", p.Fset.Position(node.Pos()))
+				if keepsEvidence.MatchString(p.PkgPath) && dropsErrorOfRead(p.TypesInfo, node) && commentBeside(p.Fset, file, node) == "" {
+					t.Errorf("%v: a file that cannot be read would count as absent; handle the error, or say beside it why that is the safe case", p.Fset.Position(node.Pos()))
 				}
 			}
 		}
@@ -127,10 +127,14 @@ func isFixedError(info *types.Info, e ast.Expr) bool {
 // meant marks a step that has to run in any case, such as a clean-up.
 const meant = "// even after a failure"
 
-func isMeant(fset *token.FileSet, file *ast.File, step ast.Node) bool {
-	return slices.ContainsFunc(file.Comments, func(c *ast.CommentGroup) bool {
-		return c.List[0].Text == meant && fset.Position(c.Pos()).Line == fset.Position(step.Pos()).Line
-	})
+// commentBeside returns the comment at the end of a node's first line, or "".
+func commentBeside(fset *token.FileSet, file *ast.File, node ast.Node) string {
+	for _, c := range file.Comments {
+		if fset.Position(c.Pos()).Line == fset.Position(node.Pos()).Line {
+			return c.List[0].Text
+		}
+	}
+	return ""
 }
 
 // dropsErrorOfRead finds `b, _ := ReadFile(...)`.

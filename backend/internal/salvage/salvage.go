@@ -35,6 +35,8 @@ type group[Place any] struct {
 	// foundUpTo is the index of the last entry that was dropped because it may be from the other side of a forced
 	// recovery of the group. It is kept so that the loss can be reported.
 	foundUpTo uint64
+	// copied has consecutive entries from the store's copies of the last batches, all of which state describes.
+	copied []backend.Entry
 }
 
 func (g *group[Place]) last() uint64 {
@@ -117,6 +119,7 @@ func (x *Index[Place]) Remains(o backend.Options, blobs *blobdir.Dir, read Reade
 	if err != nil {
 		return nil, err
 	}
+	x.addCopies(o.Copies)
 	for _, blob := range stored {
 		// After a forced recovery, the group's new history arrives as a snapshot. So a finished snapshot that is newer
 		// than the group's state may mean that the state of a new history was among the unreadable changes. The entries
@@ -126,7 +129,8 @@ func (x *Index[Place]) Remains(o backend.Options, blobs *blobdir.Dir, read Reade
 			continue
 		}
 		if blob.Number > g.state.Snapshot.Blob && !isUnfinished(blobs, blob) {
-			g.foundUpTo = max(g.foundUpTo, g.last())
+			g.foundUpTo = max(g.foundUpTo, g.last(), g.lastCopied())
+			g.copied = nil
 			g.runs = slices.DeleteFunc(g.runs, func(r run[Place]) bool { return r.gaps > g.stateGaps })
 		}
 	}
@@ -165,7 +169,7 @@ func (r *remains[Place]) Replicas() (replicas []backend.Replica, _ error) {
 	for _, g := range r.groups {
 		replica := backend.Replica{State: *g.state, Last: max(g.state.Base.Index, g.state.Snapshot.Index)}
 		if g.state.Removed == 0 {
-			replica.Last = max(replica.Last, g.last(), g.foundUpTo)
+			replica.Last = max(replica.Last, g.last(), g.lastCopied(), g.foundUpTo)
 		}
 		replicas = append(replicas, replica)
 	}
@@ -177,6 +181,13 @@ func (r *remains[Place]) Entries(id backend.GroupID, first, last uint64, maxByte
 	g := r.groups[id]
 	if g == nil {
 		return nil, backend.ErrNotFound
+	}
+	if len(g.copied) > 0 && first <= g.lastCopied() {
+		from := g.copied[0].Index
+		if first >= from {
+			return slices.Clone(g.copied[first-from : min(last, g.lastCopied())-from+1]), nil
+		}
+		last = min(last, from-1)
 	}
 	i := slices.IndexFunc(g.runs, func(r run[Place]) bool { return r.first <= first && first < r.end() })
 	if i < 0 {

@@ -25,6 +25,7 @@ import (
 	"log/slog"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -36,10 +37,12 @@ type Owner struct {
 	// Dir is the store's folder. FolderID returns an identity of that folder which no copy of its files shares, or 0.
 	Dir      string
 	FolderID func() uint64
-	// FS reaches Dir, and may use the reserved disk space if the disk is full. PlainFS never does. RetryingFS repeats
-	// reads that fail.
-	FS, PlainFS, RetryingFS disk.FS
-	Log                     *slog.Logger
+	// FS reaches Dir, and may use the reserved disk space if the disk is full. PlainFS never does.
+	FS, PlainFS disk.FS
+	// ReadSealed reads a sealed file in Dir, and calls decode unless there is no such file. If its error matches
+	// [folder.ErrUnread], the file may be sound. After any other error the content is lost.
+	ReadSealed func(name, magic string, decode func(*field.Reader)) error
+	Log        *slog.Logger
 
 	// Stop ends all writing, and returns the error that Err returns from then on.
 	Stop func(cause error) error

@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -46,7 +48,7 @@ func (h *History) Past() *Past { return h.past.Load() }
 
 // Read returns what RUNS holds, which is nothing if there is no such file.
 func (h *History) Read() (past Past, err error) {
-	err = record.ReadSealed(h.owner.RetryingFS, filepath.Join(h.owner.Dir, RunsName), runsMagic, func(in *field.Reader) {
+	err = h.owner.ReadSealed(RunsName, runsMagic, func(in *field.Reader) {
 		past = Past{runs.ReadHistory(in), in.Uint()}
 	})
 	return past, err
@@ -54,16 +56,18 @@ func (h *History) Read() (past Past, err error) {
 
 // Recover is like Read, for a start. If the file is damaged, it returns a history that lists no starts, and counts as
 // having passed every position up to now, the disk's present one.
-func (h *History) Recover(now runs.Point) Past {
+func (h *History) Recover(now runs.Point) (Past, error) {
 	past, err := h.Read()
-	if err != nil {
+	if errors.Is(err, folder.ErrUnread) {
+		return past, err
+	} else if err != nil {
 		h.owner.Log.Error("the history of this store's runs is lost, so its peers cannot tell whether it was an old copy before this start; check the disk", "file", RunsName, "err", err)
 		past = Past{History: runs.Forgotten(now)}
 	}
 	if r := h.owner.Record(); r.Accepted && past.OldID != r.ID { // The store was accepted under a build that does not know RUNS.
 		past.OldID = 0
 	}
-	return past
+	return past, nil
 }
 
 // Save durably replaces RUNS.

@@ -73,7 +73,7 @@ type MarkFile struct {
 	// acceptedID, unless 0, is the id of the store that an operator has confirmed last, for RememberAcceptance's file.
 	acceptedID uint64
 	// tallies and vm are the files with the transport's counters and the hypervisor's generation number (restored.go).
-	// sealed is a buffer for encoding the counters.
+	// sealed has the counters as they were last saved, with their checksum.
 	tallies, vm companion
 	sealed      []byte
 }

@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -33,19 +35,21 @@ func NewPeers(owner *Owner) *Peers { return &Peers{owner: owner} }
 func (p *Peers) path() string { return filepath.Join(p.owner.Dir, peersName) }
 
 // Begin loads the file PEERS at a start of the store. run is the id of that start, and replicas are the store's
-// replicas. If the file cannot be read, Begin starts empty, since the peers soon report their positions again.
+// replicas. If the file is damaged, Begin starts empty, since the peers soon report their positions again.
 //
 // With outdated it discards the recorded positions. That is for a disk on which a build has run that records none: a
 // peer may have been restored meanwhile, and have caught up long ago.
 func (p *Peers) Begin(run uint64, replicas []backend.Replica, outdated bool) error {
 	p.notes = runs.Notes{}
-	err := record.ReadSealed(p.owner.RetryingFS, p.path(), peersMagic, func(in *field.Reader) {
+	err := p.owner.ReadSealed(peersName, peersMagic, func(in *field.Reader) {
 		if p.notes = runs.ReadNotes(in); in.Len() > 0 {
 			p.notes.ReadDetails(in)
 			p.catchUps = readCatchUps(in)
 		}
 	})
-	if err != nil {
+	if errors.Is(err, folder.ErrUnread) {
+		return err
+	} else if err != nil {
 		p.owner.Log.Error("this host has lost its notes of the other hosts' stores; check the disk", "file", peersName, "err", err)
 		p.notes, p.catchUps = runs.Notes{}, catchUps{}
 	}

@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -74,14 +75,23 @@ func (f *MarkFile) renewCompanions() {
 	}
 }
 
+// RecallTallies reads the transport's counters for LoadTallies. A start calls it after any DropTallies.
+func (f *MarkFile) RecallTallies() error {
+	b, err := folder.ReadFile(f.Folder, f.nameWith(TalliesSuffix))
+	if err != nil {
+		return fmt.Errorf("read the transport's counters: %w", err)
+	}
+	in := field.NewReader(b)
+	f.sealed = in.Bytes()
+	return nil
+}
+
 // LoadTallies returns what SaveTallies has last saved since the machine's boot, or nil.
 func (f *MarkFile) LoadTallies() []byte {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	b, _ := folder.ReadFile(f.Folder, f.nameWith(TalliesSuffix)) // Without them, the transport starts counting afresh.
-	in := field.NewReader(b)
-	content, _ := record.Unseal(in.Bytes(), talliesMagic)
-	return content
+	content, _ := record.Unseal(f.sealed, talliesMagic) // If they are torn, the transport starts counting afresh.
+	return bytes.Clone(content)
 }
 
 // SaveTallies writes the transport's counters to the runtime folder, if there is one. It returns [ErrClosed] after Void
@@ -108,6 +118,7 @@ func (f *MarkFile) DropTallies() error {
 		return nil
 	}
 	f.tallies.abandon()
+	f.sealed = nil
 	return f.remove(TalliesSuffix)
 }
 

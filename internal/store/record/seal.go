@@ -2,14 +2,11 @@ package record
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
@@ -52,14 +49,11 @@ func DecodeNumbers(b []byte, magic string, count int) (numbers []uint64, ok bool
 	return numbers, true
 }
 
-// ReadSealed reads a sealed file, and calls decode, which must consume all that follows the magic.
-// If there is no such file, it returns nil without calling decode.
-func ReadSealed(fsys disk.FS, path, magic string, decode func(*field.Reader)) error {
-	b, err := disk.ReadFile(fsys, path)
-	if errors.Is(err, fs.ErrNotExist) {
+// DecodeSealed checks the content of a sealed file, and calls decode, which must consume all that follows the magic.
+// If b is nil, which stands for a missing file, it returns nil without calling decode.
+func DecodeSealed(b []byte, magic string, decode func(*field.Reader)) error {
+	if b == nil {
 		return nil
-	} else if err != nil {
-		return err
 	}
 	body, err := Unseal(b, magic)
 	if err != nil {

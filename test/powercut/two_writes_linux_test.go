@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/disk"
 )
@@ -27,27 +28,33 @@ func TestTwoWritesThatAreSavedTogetherBothSurviveAPowerCut(t *testing.T) {
 			if c.tune != nil {
 				check(run("tune2fs", append(c.tune, m.file)...))
 			}
-			for _, logOffset := range []int64{0, 4 * pageBytes} { // The log is overwritten, or grows.
-				if !m.keepsBothWrites(logOffset, 0, c.reflinks) {
-					t.Errorf("a write was lost, with the log's at %d", logOffset)
+			for _, logOffset := range []int64{0, 4 * pageBytes} { // A file is overwritten, or grows.
+				for _, copyOffset := range []int64{0, 4 * pageBytes} {
+					if !m.keepsBothWrites(disk.Write.SaveWith, logOffset, copyOffset, c.reflinks) {
+						t.Errorf("a write was lost, with the log's at %d and the copy's at %d", logOffset, copyOffset)
+					}
 				}
 			}
 		})
 	}
 }
 
-// This is the control. A write that grows its file needs a sync of its own, so it is lost if it passes for an overwrite.
-func TestAWriteThatSharesAFlushIsLostUnlessItOverwrites(t *testing.T) {
-	if newMachine(t, fileSystems["ext4"]).keepsBothWrites(0, 4*pageBytes, false) {
+// This is the control.
+func TestAWriteWithoutASyncOfItsOwnIsLost(t *testing.T) {
+	syncOnlyTheFirst := func(first, second disk.Write) (time.Duration, error) {
+		must(second.File.WriteAt(second.Bytes, second.Offset))
+		return 0, first.Save()
+	}
+	if newMachine(t, fileSystems["ext4"]).keepsBothWrites(syncOnlyTheFirst, 0, 4*pageBytes, false) {
 		t.Fatal("the write has survived")
 	}
 }
 
 // keepsBothWrites saves a write to each of two files of two pages, and at once cuts the power. The disk loses its whole cache.
-func (m *machine) keepsBothWrites(logOffset, copyOffset int64, reflinks bool) (kept bool) {
+func (m *machine) keepsBothWrites(save func(first, second disk.Write) (time.Duration, error), logOffset, copyOffset int64, reflinks bool) (kept bool) {
 	paths := [2]string{filepath.Join(m.mount, "log"), filepath.Join(m.mount, "copy")}
 	image, content := make([]byte, deviceBytes), bytes.Repeat([]byte("new"), pageBytes/2)
-	writes := [2]disk.Write{{Bytes: content, Offset: logOffset}, {Bytes: content, Offset: copyOffset, Overwrites: true}}
+	writes := [2]disk.Write{{Bytes: content, Offset: logOffset}, {Bytes: content, Offset: copyOffset}}
 	check(m.whileMounted(func() error {
 		for i, path := range paths {
 			writes[i].File = must(disk.OS().Create(path))
@@ -58,7 +65,7 @@ func (m *machine) keepsBothWrites(logOffset, copyOffset int64, reflinks bool) (k
 			check(run("cp", "--reflink=always", paths[1], paths[1]+".backup"))
 		}
 		check(disk.OS().SyncDir(m.mount))
-		_, err := writes[0].SaveWith(writes[1])
+		_, err := save(writes[0], writes[1])
 		m.device.cut(image, 0, func() {})
 		return err
 	}))
