@@ -39,7 +39,7 @@ func VerifyOffline(o Options) (v Verification, err error) {
 			err = s.checkLaggingMirror()
 		}
 		if err == nil && s.mended.Load() {
-			return fmt.Errorf("%w, but only by single bits or in tables that have duplicates, which the host's next start puts right; check the disk", backend.ErrDamaged)
+			return fmt.Errorf("%w, but only by single bits or in parts that have copies, which the host's next start puts right; check the disk", backend.ErrDamaged)
 		}
 		return err
 	})

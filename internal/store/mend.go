@@ -133,6 +133,7 @@ func (i *instance) putBack(copies lastCopies, isMirror, onlyShown bool) (err err
 	batches := copies.after(i.Sequence())
 	if !isMirror {
 		if repair := copies.rewrite(i.Backend); len(repair.Updates) > 0 {
+			i.store.mended.Store(true)
 			batches = slices.Insert(batches, 0, repair)
 		}
 	}
