@@ -243,17 +243,14 @@ func (c *copier) stamp(sequence, wayBack uint64) error {
 }
 
 // saveBeside saves a batch's backup copy while it calls log, and fails if either does. Without overlap the two run one
-// after the other, in alternating order, so that a crash can leave either ahead.
+// after the other, in alternating order, so that a crash can leave either ahead. Both always run, as they do
+// with overlap.
 func (c *copier) saveBeside(content batchCopy, overlap bool, log func() error) error {
 	if !overlap {
-		first, second := log, func() error { return c.save(content) }
 		if content.Sequence/2%2 == 0 { // the order of the two backends alternates by the lowest bit, so this uses the next
-			first, second = second, first
+			return cmp.Or(c.save(content), log())
 		}
-		if err := first(); err != nil {
-			return err
-		}
-		return second()
+		return cmp.Or(log(), c.save(content)) // even after a failure
 	}
 	return c.noteSize(content.Sequence, c.beside.save(c.prepare(content), log))
 }
