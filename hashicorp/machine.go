@@ -192,7 +192,7 @@ func (m *machine) enqueue(log *raft.Log) error {
 		}
 	case log.Type == raft.LogCommand && m.holds.Term != 0 && log.Term > m.holds.Term: // as when a cluster goes on from old disks
 		err := fmt.Errorf("the FSM's state ends at index %d in term %d, so it cannot have entry %d of term %d, and is rebuilt", m.holds.Index, m.holds.Term, log.Index, log.Term)
-		return errors.Join(err, m.disown())
+		return errors.Join(err, m.disown()) // even after a failure
 	}
 	return nil
 }

@@ -235,7 +235,7 @@ func (c *Copy) deleteParts(chosen func(name string) bool) error {
 	entries, err := os.ReadDir(c.dir)
 	for _, e := range entries {
 		if partNumber(e.Name()) != 0 && chosen(e.Name()) {
-			err = errors.Join(err, os.RemoveAll(c.path(e.Name())))
+			err = errors.Join(err, os.RemoveAll(c.path(e.Name()))) // even after a failure
 		}
 	}
 	return err
