@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -27,14 +28,18 @@ type ending struct {
 	again   bool    // it asked for a fresh start
 	unfit   bool    // it said that only another release can open the store
 	retired bool    // it said that it is retired
-	killed  bool    // by somebody else's SIGKILL
+	killed  bool    // by somebody else's SIGKILL, other than the kernel's for lack of memory
+	stuck   bool    // it had come up and asked to be restarted, and was killed since it did not exit
 	said    string  // why it could not start, if it has said that
 	err     error   // nil if it exited with status 0
 }
 
 // run starts a release, and waits for it to exit. A release that is on trial is killed if it does not come up in time.
-// Any other is not, since there is no release to fall back to. failed names the release that failed last, if any.
+// Any other is not, since there is no release to fall back to. A host that has asked to be restarted is killed if it
+// does not exit in time. failed names the release that failed last, if any.
 func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed string) ending {
+	forMemory := sync.OnceValue(o.watchOOM())
+	defer forMemory()
 	cmd, pipe, err := o.start(ctx, r, failed)
 	if err != nil {
 		return ending{err: fmt.Errorf("start release %s: %w", r.Name, err)}
@@ -55,11 +60,17 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 	_ = cmd.Wait() // ProcessState has the outcome, without ctx's error mixed in
 
 	status, _ := cmd.ProcessState.Sys().(syscall.WaitStatus)
+	killed := status.Signaled() && status.Signal() == syscall.SIGKILL
 	switch {
+	case late && end.cameUp:
+		end.stuck, end.err = true, fmt.Errorf("release %s did not exit within %v", r.Name, o.StopTimeout)
+		o.Logger.Error("the host was killed", "err", end.err)
 	case late:
 		end.err = fmt.Errorf("release %s did not serve within %v", r.Name, o.UpTimeout)
+	case killed && forMemory():
+		end.err = fmt.Errorf("release %s was killed for lack of memory", r.Name)
 	case !cmd.ProcessState.Success():
-		end.killed = status.Signaled() && status.Signal() == syscall.SIGKILL
+		end.killed = killed
 		end.err = fmt.Errorf("release %s ended with %v", r.Name, cmd.ProcessState)
 	case o.PIDFile != "" && end.next == Release{}:
 		end.err = o.removePID()
@@ -109,6 +120,7 @@ func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
 				o.Logger.Error("the host asked for a release that is not installed", "release", name)
 				end.next = r
 			}
+			_ = pipe.SetReadDeadline(time.Now().Add(o.StopTimeout))
 		} else if text, ok := strings.CutPrefix(lines.Text(), fleet.SupervisorError); ok {
 			end.said = text
 		} else if lines.Text() == fleet.SupervisorAgain {

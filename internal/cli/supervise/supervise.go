@@ -48,11 +48,12 @@ type Options struct {
 	// UpTimeout is how long a new release is on trial: by then it must have come up,
 	// and not have crashed. The default is 2 minutes.
 	UpTimeout time.Duration
-	// StopTimeout is how long a host has to transfer its leaderships and exit before it is killed. The default is 1
-	// minute.
+	// StopTimeout is how long a host has to transfer its leaderships and exit before it is killed, also after it has
+	// asked for a restart. The default is 1 minute.
 	StopTimeout time.Duration
 	Logger      *slog.Logger
 
+	vmstat  string                       // replaces /proc/vmstat in tests
 	failure string                       // set by Run: why the last failed release failed
 	retired bool                         // set by Run, and passed to Prepare
 	files   map[string]fleet.ProgramFile // each release's file, as of its last start; see programs.go
@@ -101,7 +102,7 @@ func Run(ctx context.Context, o Options) error {
 			failed, o.failure = release.Name, end.err.Error()
 		}
 		o.guessed = o.guessed && !end.cameUp && end.next == Release{}
-		if end.cameUp && (end.err == nil || end.killed || time.Since(began) > o.UpTimeout) {
+		if end.cameUp && (end.err == nil || end.killed || end.stuck || time.Since(began) > o.UpTimeout) {
 			fallback = Release{}
 		}
 		switch {

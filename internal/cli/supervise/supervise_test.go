@@ -25,6 +25,7 @@ func newStage(t *testing.T, v1, v2 string) *stage {
 	t.Helper()
 	s := &stage{dir: t.TempDir()}
 	s.StateFile, s.PIDFile = filepath.Join(s.dir, "release"), filepath.Join(s.dir, "pid")
+	s.vmstat = os.DevNull
 	s.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	for i, body := range []string{v1, v2} {
 		name := []string{"v1", "v2"}[i]
@@ -52,6 +53,10 @@ func TestWhichReleaseRunsNext(t *testing.T) {
 	}{
 		{rule: "a host gets the release it asks for", v1: asksOnce, v2: up, starts: "v1 v2", remembered: "v2"},
 		{rule: "so does one that crashes as it stops", v1: asksOnce + "exit 2", v2: up, starts: "v1 v2", remembered: "v2"},
+		{
+			rule: "so does one that never stops", v1: asksOnce + "exec sleep 600", v2: up, starts: "v1 v2", remembered: "v2",
+			adjust: func(s *stage) { s.StopTimeout = 100 * time.Millisecond },
+		},
 		{rule: "a release that exits before it is up yields to the last", v1: asksOnce, v2: "exit 1", starts: "v1 v2 v1", remembered: "v1"},
 		{rule: "a release that crashes soon after it is up yields to the last", v1: asksOnce, v2: up + "exit 2", starts: "v1 v2 v1", remembered: "v1"},
 		{
@@ -123,6 +128,18 @@ func TestAHostIsToldOfAReleaseThatFailedButNotOfOneThatWasKilled(t *testing.T) {
 		if err := Run(t.Context(), s.Options); err != nil || s.read("told") != want {
 			t.Errorf("after `%s` the host was told %s (%v); want %s", v2, s.read("told"), err, want)
 		}
+	}
+}
+
+func TestAKillForMemoryCountsAsACrash(t *testing.T) {
+	s := newStage(t, `echo "($AFLOAT_FAILED_RELEASE) $AFLOAT_FAILURE" >told; echo up >&3; [ $starts != 1 ] || echo next v2 >&3`,
+		`echo up >&3; [ $starts = 2 ] || exit 0; printf 'pgfault 9\noom_kill 1\n' >vmstat; kill -9 $$`)
+	s.Revive, s.vmstat = true, filepath.Join(s.dir, "vmstat")
+	if err := os.WriteFile(s.vmstat, []byte("pgfault 5\noom_kill 0\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := Run(t.Context(), s.Options); err != nil || s.read("told") != "(v2) release v2 was killed for lack of memory" {
+		t.Errorf("the host was told %q (%v)", s.read("told"), err)
 	}
 }
 
