@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/afloat-raft/afloat"
@@ -48,6 +49,9 @@ var (
 	mirrorUnsynced = hindrance{WayBackNarrowed, "the mirror is not synced for each write on %s: after a power loss, going back without loss would need the new release's program"}
 	mirrorStale    = hindrance{WayBackNarrowed, "every replica is stale on %s: until one has caught up, going back after a power loss would need the new release's program"}
 	hostCrashes    = hindrance{WayBackNarrowed, "the new release has crashed on %s: unless it stays up for long enough, going back there needs `afloat store rollback`"}
+	hostRelapses   = hindrance{WayBackNarrowed, "the new release keeps dying on %s: unless it stays up for long enough, going back there needs `afloat store rollback`"}
+	statesDiffer   = hindrance{WayBackNarrowed, "going back would pass over %s, until you have settled which replicas of their groups are right: see `afloat group refill`"}
+	oldHasStopped  = hindrance{WayBackNarrowed, "the old release's state machine fails on %s: it may fail likewise on each host that goes back"}
 	hostSilent     = hindrance{WayBackNarrowed, "no answer from %s: going back may need the new release's program there"}
 	noDirectory    = hindrance{WayBackBlocked, "the directory has no leader on %s: until it has, hosts can go back only by hand"}
 	hostNeeded     = hindrance{WayBackNarrowed, "going back would pass over %s, which some group cannot spare now: see `afloat rollout back --dry-run`"}
@@ -65,8 +69,8 @@ var (
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, startTooOld, storeRefused,
-		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostOutOfTouch, hostNeeded, hostStandsIn, notEquipped, otherFile,
-		passwordRefused, viewerRefused,
+		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostRelapses, hostCutOff, hostOutOfTouch, hostNeeded, hostStandsIn, notEquipped, otherFile,
+		statesDiffer, oldHasStopped, passwordRefused, viewerRefused,
 		badCertificate, cannotStart, oldHasFailed,
 		linksUntried, routeUntried,
 	}
@@ -157,9 +161,9 @@ func (s *survey) wayBack() WayBack {
 // foretellBack adds the hosts that a controller could not roll back for reasons other than their stores. It uses the
 // same checks as the controller.
 func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
-	back, ahead := course{action: actionBack, ends: s.dir.Rollout}, *s
-	ahead.presume(back)
-	away, restarted := false, map[afloat.HostID]bool{}
+	back := course{action: actionBack, ends: s.dir.Rollout}
+	away, restarted, disputed := false, map[afloat.HostID]bool{}, s.disputed()
+	var failing []afloat.HostID
 	for _, id := range sortedKeys(s.reports) {
 		r, start := s.reports[id], back.ends.start(id)
 		note := func(when bool, what hindrance) {
@@ -169,6 +173,9 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		}
 		// A store that no operator has confirmed says nothing about the state of the real store on the host's volume.
 		note(r.Directory > 0 && errors.Is(back.standIn(s.dir, r), errStandIn), hostStandsIn)
+		if r.runs(start) && slices.ContainsFunc(r.Adrift, func(own Replica) bool { return own.machineFails() }) {
+			failing = append(failing, id)
+		}
 		if r.runs(start) && r.Storage.Authority == start.Backend {
 			continue
 		}
@@ -178,6 +185,8 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		note(!r.OutOfTouch && slices.Contains(s.untried.routes, id), routeUntried)
 		note(restarted[id] && start.isTooOld(), startTooOld)
 		note(r.revived(), hostCrashes)
+		note(!r.revived() && r.Relapses, hostRelapses)
+		note(restarted[id] && slices.ContainsFunc(disputed, func(p Placement) bool { return p.Has(id) }), statesDiffer)
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)
 		note(restarted[id] && r.Certificate.Error != "", badCertificate)
 		note(restarted[id] && r.Unstartable[start.name()] != "", cannotStart)
@@ -187,24 +196,52 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 	if own := s.dir.Own; away && len(own.Hosts) > 0 && s.leads[DirectoryGroup] == nil && !s.followed(own) {
 		hosts[noDirectory] = own.Hosts
 	}
+	if slices.Contains(slices.Collect(maps.Values(restarted)), true) {
+		hosts[oldHasStopped] = failing
+	}
+	hosts[hostNeeded] = s.foreseeing(back).unspared(restarted)
+}
+
+// disputed returns the groups whose replicas are on record as differing, with none of them quarantined as the wrong one.
+func (s *survey) disputed() []Placement {
+	diverged := s.diverged()
+	return slices.DeleteFunc(s.dir.all(), func(p Placement) bool {
+		return diverged[p.Group] == nil || slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool {
+			own := s.adrift(id, p.Group)
+			return own != nil && own.Stopped != ""
+		})
+	})
+}
+
+// unspared returns those of the hosts to be restarted that a rollback would skip, because a group needs them.
+func (s *survey) unspared(restarted map[afloat.HostID]bool) []afloat.HostID {
 	claim, needed := cmp.Or(s.claim(), &Claim{}), map[afloat.HostID]bool{}
+	// The hosts of a running controller's wave are only briefly drained or restarting, and a rollback would take them
+	// over. So they are no obstacle, but the other hosts of their groups may be.
+	inHand := func(id afloat.HostID) bool {
+		return claim.Held && slices.Contains(claim.Hosts, id) && (s.reports[id] == nil || !s.reports[id].StaysDrained)
+	}
 	for _, p := range s.guarded() {
-		if s.leaderOf(p.Group) == nil && s.followed(p) {
+		lead := s.leaderOf(p.Group)
+		if lead == nil && s.followed(p) {
 			continue // a leadership transfer, or a leader that is already listed as silent
 		}
+		holdsUp := func(id afloat.HostID) bool {
+			r := s.reports[id]
+			return !inHand(id) && r != nil && (r.Replicas.Draining || lead != nil && !s.givenUp(id, p.Group) && s.unreliable(lead, id) != "")
+		}
 		for _, id := range p.Hosts {
-			// The hosts of the controller's current wave are only briefly drained or restarting, and a rollback would
-			// take them over. So they are no obstacle.
-			inHand := slices.ContainsFunc(claim.Hosts, func(other afloat.HostID) bool { return other != id && p.Has(other) })
-			if restarted[id] && !needed[id] {
-				err := ahead.spare(id, []Placement{p})
-				if s.threat(claim.strays(), []Placement{p}) != nil || errors.Is(err, errLastMajority) || err != nil && !inHand && !ahead.awaitsAiling(id, p) {
-					needed[id] = true
-				}
+			if !restarted[id] || needed[id] {
+				continue
+			}
+			err, others := s.spare(id, []Placement{p}), except(p.Hosts, id)
+			passes := (slices.ContainsFunc(others, inHand) || s.awaitsAiling(id, p)) && !slices.ContainsFunc(others, holdsUp)
+			if s.threat(claim.strays(), []Placement{p}) != nil || errors.Is(err, errLastMajority) || err != nil && !passes {
+				needed[id] = true
 			}
 		}
 	}
-	hosts[hostNeeded] = sortedKeys(needed)
+	return sortedKeys(needed)
 }
 
 // awaitsAiling reports whether a healthy host only has to wait for its persistently unhealthy (ailing) peers, which are

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -218,5 +219,66 @@ func TestTheWayBackIsKeptAndJudgedThroughARolloutOfAFix(t *testing.T) {
 		f.awaitStatus("the paused mirror narrows the way back", func(st Status) bool {
 			return strings.Contains(strings.Join(st.WayBack.Needs, ";"), "paused on host 2")
 		})
+	})
+}
+
+func (f *testFleet) expectWayBackNarrowed(words string) {
+	f.t.Helper()
+	f.awaitStatus("the way back is narrowed by: "+words, func(st Status) bool {
+		return st.WayBack.State == WayBackNarrowed && strings.Contains(strings.Join(st.WayBack.Needs, "; "), words)
+	})
+}
+
+func TestAHaltedWaveDoesNotExcuseAHostThatAnOperatorHasDrained(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 5, 2, 5, "v1")
+		var drain sync.Once
+		err := f.newClient(ClientOptions{Patience: 3 * time.Second}).Forward(f.ctx, Rollout{OnEvent: func(e Event) {
+			if e.Phase == PhaseWave && e.Wave == 2 {
+				drain.Do(func() { f.must(f.agent(5).Host().Drain(f.ctx)) })
+			}
+		}})
+		f.mustFail(err, nil, "host 5", "drained")
+		f.expectWayBackNarrowed("going back would pass over host 1")
+	})
+}
+
+func TestADisputeNarrowsTheWayBack(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startTaught(t)
+		f.mustFail(f.Back(f.ctx, Rollout{}), ErrDiffers)
+		f.expectWayBackNarrowed("which replicas of their groups are right")
+	})
+}
+
+func TestAnOldReleaseThatFailsOnTheLogNarrowsTheWayBack(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.amendRelease = map[string]func(*afloat.Kind){"v1": func(kind *afloat.Kind) {
+			kind.New = func(afloat.GroupID) afloat.StateMachine { return new(chokingCounter) }
+		}}
+		f.up("v1").must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{1}}))
+		_, _ = f.agent(1).Host().Group(1).Propose(f.ctx, []byte("rare"))
+		f.expectWayBackNarrowed("the old release's state machine fails on hosts 2")
+	})
+}
+
+func TestAHostThatKeepsDyingNarrowsTheWayBackUntilItStaysUp(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{1}}))
+		for range loopDeaths {
+			f.agent(1).stop(nil) // It ends as in a crash, with no word to the store.
+			f.stop(1)
+			f.must(f.start(1, "v2"))
+		}
+		f.expectWayBackNarrowed("keeps dying on host 1")
+		if last := f.agent(1).lastStart; last.next(last.Build, last.At.Add(settledAfter)).Deaths != 1 {
+			t.Errorf("a host that has stayed up keeps its count: %+v", last)
+		}
 	})
 }
