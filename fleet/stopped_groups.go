@@ -9,8 +9,8 @@ import (
 )
 
 // A new build runs the log after each replica's stored state again, and is compared with the replicas that serve. A
-// group whose state machine has failed on every voter has no such replica, so nothing would notice if the new build
-// gave other results than clients were given. Its replicas therefore store the state just before the failing entry
+// group whose state machine fails or hangs on every voter has no such replica, so nothing would notice if the new build
+// gave other results than clients were given. Replicas that fail therefore store the state just before the failing entry
 // (internal/replica/reopen.go). Where they have not, only the operator can vouch for the new build.
 
 // uncheckedReplays returns an obstacle for each stopped group whose answered commands a rollout would run again on
@@ -21,15 +21,20 @@ func (s *survey) uncheckedReplays(c course, r Rollout) (found []obstacle) {
 	}
 	for _, p := range s.guarded() {
 		var unstored []afloat.HostID
-		works := slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool {
+		lead, works := s.leaderOf(p.Group), false
+		for _, id := range p.Hosts {
 			own, report := s.adrift(id, p.Group), s.reports[id]
-			if own != nil && own.machineFails() && !own.StoredBeforeFailure && !report.runs(c.goal) {
+			hangs := own == nil && lead != nil && slices.Contains(lead.Unhealthy, id) // Or it lags, but then some voter does not.
+			switch {
+			case report == nil:
+			case !hangs && (own == nil || own.Stopped == "" && own.Standing != standingStale):
+				works = true
+			case (hangs || own.machineFails() && !own.StoredBeforeFailure) && !report.runs(c.goal):
 				unstored = append(unstored, id)
 			}
-			return report != nil && (own == nil || own.Stopped == "" && own.Standing != standingStale)
-		})
+		}
 		if !works && len(unstored) > 0 {
-			found = append(found, obstacle{replicaID{group: p.Group}, fmt.Errorf("%s has stopped, and its last state is not stored on %s, "+
+			found = append(found, obstacle{replicaID{group: p.Group}, fmt.Errorf("%s has stopped or hangs, and its last state is not stored on %s, "+
 				"so the new build would run commands again that were already answered, and nothing could check it; "+
 				"if it gives the same results as the old build for all that did not fail, add --no-compare", groupName(p.Group), listed("host", unstored))})
 		}

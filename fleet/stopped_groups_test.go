@@ -62,11 +62,32 @@ func TestAStoppedGroupWhoseStateIsNotStoredGetsANewBuildOnlyByAFlag(t *testing.T
 	testenv.Run(t, func(t *testing.T) {
 		f := startStopped(t, func() afloat.StateMachine { return new(unsavableCounter) })
 		c, fix := f.newClient(ClientOptions{Patience: 6 * time.Second}), Rollout{To: Goal{"v2.1", "flat"}}
-		if f.mustFail(c.Forward(f.ctx, fix), nil, "group 1 has stopped", "--no-compare"); f.restartCount() > 0 {
+		if f.mustFail(c.Forward(f.ctx, fix), nil, "group 1 has stopped or hangs", "--no-compare"); f.restartCount() > 0 {
 			t.Fatalf("%d hosts were restarted", f.restartCount())
 		}
 		fix.NoCompare = true
 		f.must(c.Forward(f.ctx, fix))
 		f.expectCount(0)
+	})
+}
+
+func TestAGroupThatHangsGetsANewBuildOnlyByAFlag(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 2, 3)
+		f.amendRelease = map[string]func(*afloat.Kind){"v2": func(kind *afloat.Kind) {
+			kind.New = func(afloat.GroupID) afloat.StateMachine { return &hangingCounter{hang: func() { <-f.ctx.Done() }} }
+		}}
+		f.up("v2").awaitHealth()
+		group := f.agent(1).Host().Group(1)
+		f.supervised.Go(func() { _, _ = group.Propose(f.ctx, []byte("rare")) })
+		f.must(retry(f.ctx, forever, func() error {
+			if s, err := f.surveyAll(f.ctx); err != nil || s.leads[1] == nil || len(s.leads[1].Unhealthy) < 3 {
+				return errors.New("some replica still counts as healthy")
+			}
+			return nil
+		}))
+		err := f.newClient(ClientOptions{Patience: 4 * time.Second}).Forward(f.ctx, Rollout{To: Goal{"v2.1", "flat"}})
+		f.mustFail(err, nil, "group 1 has stopped or hangs", "--no-compare")
 	})
 }
