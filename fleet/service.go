@@ -84,6 +84,8 @@ type Migration struct {
 	Name string `json:"name"`
 	// Level is the application's feature level at which the migration begins.
 	Level uint16 `json:"level"`
+	// Held means that the level is active, but that some group begins the migration only after the rollout's commit.
+	Held bool `json:"held,omitempty"`
 	// Keys counts the keys that the migration has visited. Just after a group has changed its leader, some count
 	// twice or not at all.
 	Keys uint64 `json:"keys"`
@@ -138,6 +140,7 @@ func (r *ServiceReport) add(other *ServiceReport) {
 		if i < 0 {
 			i, r.Migrations = len(r.Migrations), append(r.Migrations, Migration{Name: m.Name, Level: m.Level})
 		}
+		r.Migrations[i].Held = r.Migrations[i].Held || m.Held
 		r.Migrations[i].Keys, r.Migrations[i].Finished = r.Migrations[i].Keys+m.Keys, append(r.Migrations[i].Finished, m.Finished...)
 	}
 }

@@ -128,15 +128,32 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 		defer close(h.done)
 		var working sync.WaitGroup
 		working.Go(func() { h.scrub(ctx, cmp.Or(config.ScrubInterval, 24*time.Hour)) })
-		working.Go(func() { monitor.run(ctx, h.levelOf) })
+		working.Go(func() { monitor.run(ctx, h.levelOf, agent.AwaitsCommit) })
 		if len(s.migrations) > 0 {
-			working.Go(func() { migrator{s, groups, monitor.behind}.run(ctx) })
+			working.Go(func() { migrator{groups, monitor.behind}.run(ctx) })
 		}
-		duties.run(ctx, hostFleet{groups, db, agent.Host()})
-		working.Wait()
-		h.closeErr = errors.Join(agent.Close(), db.Close())
+		working.Go(func() { duties.run(ctx, hostFleet{groups, db, agent.Host()}) })
+		<-ctx.Done()
+		h.closeErr = h.shutDown(&working, log)
 	}()
 	return h, nil
+}
+
+// shutDown closes the agent, and then the database once the host's background work has ended. It does not wait for that
+// if a handler has never returned, since the work may be waiting for the handler's lock. The log has all that the
+// database lacks, as after a crash.
+func (h *Host) shutDown(working *sync.WaitGroup, log *slog.Logger) error {
+	err := h.agent.Close()
+	closeDB := func() error {
+		working.Wait()
+		return h.db.Close()
+	}
+	if !h.db.HasOpenMachines() {
+		return errors.Join(err, closeDB())
+	}
+	log.Error("a handler is stuck, so the database is closed only when that returns")
+	go closeDB() //nolint:errcheck // A failure is in Err.
+	return err
 }
 
 // scrub runs the database's scrub, and sends a query to each replica whose rows it finds wrong. The query fails, which

@@ -332,3 +332,32 @@ func TestAnIdleReplicaWhoseRowsAreWrongIsRefilledByItsScrub(t *testing.T) {
 		return len(got.Notes) == 1
 	})
 }
+
+func TestAHostClosesThoughAHandlerNeverReturns(t *testing.T) {
+	h, s := startHosts(t, 3, 1), &Service{Name: "scripted"}
+	var stuck atomic.Int32
+	released := make(chan struct{})
+	hang := NewCommand(s, "hang", func(*Tx, int) (int, error) {
+		stuck.Add(1)
+		<-released
+		return 0, nil
+	})
+	h.rollTo(s)
+	ctx, cancel := context.WithCancel(h.ctx)
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	defer close(released)
+	defer cancel()
+	waiting.Go(func() { _, _ = hang.Do(ctx, h.client, "ada", "1", 0) })
+	h.await("every replica is stuck", func() bool { return stuck.Load() == 3 })
+	h.await("the leader reports its group as degraded", func() bool { st, _ := h.admin.Status(h.ctx); return st.Groups.Degraded > 0 })
+	var closed atomic.Int32
+	for _, host := range h.running {
+		waiting.Go(func() {
+			if host.Close() == nil {
+				closed.Add(1)
+			}
+		})
+	}
+	h.await("every host has closed", func() bool { return closed.Load() == 3 })
+}

@@ -65,11 +65,15 @@ func (s *Service) migrationsUpTo(level uint16) (names []string) {
 // proportion to how long each step took, so it slows down when the groups are busy. Safety does not depend on it: see
 // kit/internal/state/migration.go.
 type migrator struct {
-	service *Service
-	groups  groups
-	// behind returns the groups that have an unfinished migration at their current application level or below, each
-	// with that level.
-	behind func() map[afloat.GroupID]uint16
+	groups groups
+	// behind returns the groups that have an unfinished migration which this host may advance.
+	behind func() map[afloat.GroupID]due
+}
+
+// due has a group's application level, and the migrations that may run in it, in their order.
+type due struct {
+	level      uint16
+	migrations []string
 }
 
 const (
@@ -93,18 +97,18 @@ func (m migrator) run(ctx context.Context) {
 // finish takes steps in one group until none is left, this host no longer leads the group, or a step fails. After a
 // failure, the next pass tries the group again.
 func (m migrator) finish(ctx context.Context, slots route.Map, group afloat.GroupID) {
-	for level := m.behind()[group]; level != 0; level = m.behind()[group] {
+	for work := m.behind()[group]; work.level != 0; work = m.behind()[group] {
 		began := time.Now()
-		if worked, err := m.step(ctx, slots, group, level); err != nil || !worked || sleep(ctx, restFactor*time.Since(began)) != nil {
+		if worked, err := m.step(ctx, slots, group, work); err != nil || !worked || sleep(ctx, restFactor*time.Since(began)) != nil {
 			return
 		}
 	}
 }
 
-func (m migrator) step(ctx context.Context, slots route.Map, group afloat.GroupID, level uint16) (worked bool, _ error) {
+func (m migrator) step(ctx context.Context, slots route.Map, group afloat.GroupID, work due) (worked bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepPatience)
 	defer cancel()
-	req := afloat.Request{Command: state.Migrate(slots, m.service.migrationsUpTo(level)), Level: level, Timed: true}
+	req := afloat.Request{Command: state.Migrate(slots, work.migrations), Level: work.level, Timed: true}
 	steps, err := state.Number(m.groups.Write(ctx, group, req))
 	return steps > 0, err
 }
@@ -125,10 +129,10 @@ func (b *Sandbox) SetLevel(level uint16) {
 	b.fleet.mu.Lock()
 	b.fleet.level = level
 	b.fleet.mu.Unlock()
-	m := migrator{service: b.fleet.service, groups: b.fleet}
+	m := migrator{groups: b.fleet}
 	for group := range b.fleet.machines {
 		for more := true; more; b.Advance(0) {
-			worked, err := m.step(context.Background(), sandboxSlots, group, level)
+			worked, err := m.step(context.Background(), sandboxSlots, group, due{level, b.fleet.service.migrationsUpTo(level)})
 			more = worked || errors.Is(err, state.ErrOutboxFull)
 		}
 	}

@@ -84,10 +84,10 @@ func TestAMigrationVisitsEachKeyOnceWhileSlotsMoveAndStepsAreLateOrRepeated(t *t
 		for i := range keys {
 			must(s.run.Do(t.Context(), client, fmt.Sprint(i), "1", []Step{countA}))
 		}
-		behind := func() map[afloat.GroupID]uint16 {
-			all := map[afloat.GroupID]uint16{}
+		behind := func() map[afloat.GroupID]due {
+			all := map[afloat.GroupID]due{}
 			for group := range s.machines {
-				all[group] = 3
+				all[group] = due{3, s.migrationsUpTo(3)}
 			}
 			return all
 		}
@@ -95,7 +95,7 @@ func TestAMigrationVisitsEachKeyOnceWhileSlotsMoveAndStepsAreLateOrRepeated(t *t
 		ctx, stop := context.WithCancel(t.Context())
 		var migrators sync.WaitGroup
 		for range 2 {
-			migrators.Go(func() { migrator{s.Service, s, behind}.run(ctx) })
+			migrators.Go(func() { migrator{s, behind}.run(ctx) })
 		}
 		for range 10 {
 			time.Sleep(time.Second)
@@ -169,4 +169,21 @@ func TestAMigrationNeedsALevelThatOlderBuildsLack(t *testing.T) {
 		}
 	}()
 	NewMigration(&Service{Name: "s"}, "early", 1, func(*Tx) {})
+}
+
+func TestABuildThatMayBeRolledBackBeginsNoMigration(t *testing.T) {
+	s := &Service{Name: "bank", Level: 2}
+	NewMigration(s, "begun", 2, func(*Tx) {})
+	NewMigration(s, "new", 2, func(*Tx) {})
+	m, begun := newMonitor(s, nil), state.Migrated{Pending: true, Visited: 7}
+	m.groups = map[afloat.GroupID]*groupSample{
+		1: {Stats: state.Stats{Migrations: []state.Migrated{begun, {Pending: true}}}},
+		2: {Stats: state.Stats{Migrations: []state.Migrated{{Visited: 9}, {Pending: true}}}},
+	}
+	for awaitsCommit, want := range map[bool]string{true: "map[1:{2 [begun]}] map[new:true]", false: "map[1:{2 [begun new]} 2:{2 [begun new]}] map[]"} {
+		m.findBehind(t.Context(), func(context.Context, afloat.GroupID) uint16 { return 2 }, awaitsCommit)
+		if got := fmt.Sprint(m.behind(), m.held); got != want {
+			t.Errorf("if awaitsCommit is %v, these are due and held: %s", awaitsCommit, got)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package kit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strconv"
@@ -39,13 +40,15 @@ type monitor struct {
 	leads      sync.Map // of afloat.GroupID
 	report     atomic.Pointer[fleet.ServiceReport]
 	// lagging has the groups with unfinished migrations: see [migrator.behind].
-	lagging atomic.Pointer[map[afloat.GroupID]uint16]
+	lagging atomic.Pointer[map[afloat.GroupID]due]
 
 	// The remaining fields belong to the goroutine of run. runs has each counter's total over the groups, for the time
 	// in which this host led them.
 	groups map[afloat.GroupID]*groupSample
 	runs   []uint64
 	recent []commandCount
+	// held has the migrations that some group could begin, but for the open rollout.
+	held map[string]bool
 }
 
 // groupSample is the latest sample of one group.
@@ -70,7 +73,7 @@ type commandCount struct {
 func newMonitor(s *Service, db *state.DB) *monitor {
 	m := &monitor{service: s, migrations: s.migrationsUpTo(s.Level), db: db, runs: make([]uint64, 2*len(s.counted))}
 	m.report.Store(&fleet.ServiceReport{})
-	m.lagging.Store(new(map[afloat.GroupID]uint16))
+	m.lagging.Store(new(map[afloat.GroupID]due))
 	return m
 }
 
@@ -82,16 +85,16 @@ func (m *monitor) setLeads(group afloat.GroupID, leads bool) {
 	}
 }
 
-func (m *monitor) behind() map[afloat.GroupID]uint16 { return *m.lagging.Load() }
+func (m *monitor) behind() map[afloat.GroupID]due { return *m.lagging.Load() }
 
 // levelOf returns a group's application level, or 0 if that is not known now.
 type levelOf func(context.Context, afloat.GroupID) uint16
 
-// run takes samples and updates the report until ctx ends.
-func (m *monitor) run(ctx context.Context, level levelOf) {
+// run takes samples and updates the report until ctx ends. awaitsCommit is [fleet.Agent.AwaitsCommit].
+func (m *monitor) run(ctx context.Context, level levelOf, awaitsCommit func() bool) {
 	for err := ctx.Err(); err == nil; err = sleep(ctx, samplePause) {
 		m.sample()
-		m.findBehind(ctx, level)
+		m.findBehind(ctx, level, awaitsCommit())
 		m.report.Store(m.summary())
 	}
 }
@@ -102,7 +105,7 @@ func (m *monitor) sample() {
 		group := led.(afloat.GroupID) //nolint:forcetypeassert // nothing else is put there
 		g := cmp.Or(m.groups[group], &groupSample{})
 		stats, err := m.db.Stats(group, m.migrations, g.Stats)
-		if err != nil { // The group is of another kind, or its replica is being restored.
+		if err != nil && (g.Machine == nil || !errors.Is(err, state.ErrBusy)) { // The group is of another kind, or its replica is being restored.
 			continue
 		}
 		if stats.Machine != g.Machine {
@@ -120,13 +123,25 @@ func (m *monitor) sample() {
 	m.groups = groups
 }
 
-func (m *monitor) findBehind(ctx context.Context, levelOf levelOf) {
-	behind := map[afloat.GroupID]uint16{}
+// findBehind works out which migrations the migrator is to advance in each group. While the host's build may still be
+// rolled back, those are only the ones that another build has begun.
+func (m *monitor) findBehind(ctx context.Context, levelOf levelOf, awaitsCommit bool) {
+	behind := map[afloat.GroupID]due{}
+	m.held = map[string]bool{}
 	for group, g := range m.groups {
-		if first := slices.IndexFunc(g.Migrations, func(d state.Migrated) bool { return d.Pending }); first >= 0 {
-			if level := levelOf(ctx, group); level >= m.service.migrations[m.migrations[first]].level {
-				behind[group] = level
+		first := slices.IndexFunc(g.Migrations, func(d state.Migrated) bool { return d.Pending })
+		if first < 0 {
+			continue
+		}
+		level := levelOf(ctx, group)
+		names := m.service.migrationsUpTo(level)
+		for i, name := range names {
+			if d := g.Migrations[i]; awaitsCommit && d.Pending && d.Visited == 0 && len(d.Finished) == 0 {
+				m.held[name], names = true, names[:min(i, len(names))]
 			}
+		}
+		if first < len(names) {
+			behind[group] = due{level, names}
 		}
 	}
 	m.lagging.Store(&behind)
@@ -147,7 +162,7 @@ func (m *monitor) summary() *fleet.ServiceReport {
 		r.CommandsPerSecond, r.RefusalsPerSecond = float64(now.runs-then.runs)/seconds, float64(now.refusals-then.refusals)/seconds
 	}
 	for _, name := range m.migrations {
-		r.Migrations = append(r.Migrations, fleet.Migration{Name: name, Level: m.service.migrations[name].level})
+		r.Migrations = append(r.Migrations, fleet.Migration{Name: name, Level: m.service.migrations[name].level, Held: m.held[name]})
 	}
 	lags, finished := map[state.Consumer]fleet.ConsumerLag{}, make([][]route.Range, len(m.migrations))
 	for _, g := range m.groups {

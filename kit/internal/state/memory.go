@@ -56,6 +56,13 @@ func (mem *memory) discharge(m *Machine) {
 	mem.machines = slices.DeleteFunc(mem.machines, func(other *Machine) bool { return other == m })
 }
 
+// HasOpenMachines reports whether some machine has not been closed.
+func (mem *memory) HasOpenMachines() bool {
+	mem.machinesMu.RLock()
+	defer mem.machinesMu.RUnlock()
+	return len(mem.machines) > 0
+}
+
 // next returns the machine whose turn it is to give up memory from a pool, and the number of machines.
 func (mem *memory) next(p *pool) (_ *Machine, count int) {
 	mem.machinesMu.RLock()

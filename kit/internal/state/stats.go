@@ -1,7 +1,9 @@
 package state
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
@@ -76,14 +78,25 @@ type Lag struct {
 	Events, Lost, Oldest uint64
 }
 
+// statsTries is how often Stats tries a machine's lock, once a millisecond.
+const statsTries = 200
+
+// ErrBusy means that [DB.Stats] has given up, and returned the last summary.
+var ErrBusy = errors.New("the replica is busy")
+
 // Stats describes a replica, and its progress in the given migrations. If the replica has not changed since last was
-// made, it returns last.
+// made, it returns last. It gives up on a machine that stays busy, since a handler may never return.
 func (db *DB) Stats(group afloat.GroupID, migrations []string, last Stats) (Stats, error) {
 	m := db.seriesOf(group).machine.Load()
 	if m == nil {
 		return last, ErrStaleTenure
 	}
-	m.mu.Lock()
+	for tries := 1; !m.mu.TryLock(); tries++ {
+		if tries == statsTries {
+			return last, ErrBusy
+		}
+		time.Sleep(time.Millisecond)
+	}
 	defer m.mu.Unlock()
 	if err := m.check(); err != nil || m == last.Machine && m.version == last.Version {
 		return last, err
