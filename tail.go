@@ -2,8 +2,11 @@ package afloat
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
@@ -30,3 +33,31 @@ func (t *Tail) Take(upTo uint64) []backend.Entry { return t.tail.Take(upTo) }
 
 // Close ends the tail, and drops what it holds.
 func (t *Tail) Close() { t.tail.Close() }
+
+// RecentCommands returns some of the last commands that the replica has applied and still has in its log, in order:
+// up to most of them, and about maxBytes. all means that the group began empty, and has had no other command.
+func (g *Group) RecentCommands(ctx context.Context, most, maxBytes int) (commands []backend.Entry, all bool, err error) {
+	const pageEntries = 256
+	st, err := g.Status(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	all, last := st.SnapshotBytes == 0 && !st.ThinSnapshot, st.Applied
+	for last >= st.First && last > 0 && len(commands) < most && maxBytes > 0 {
+		first := max(st.First, last-min(last, pageEntries)+1)
+		page, err := g.loop.host.store.Entries(g.id, first, last, maxBytes)
+		if err != nil {
+			return nil, false, fmt.Errorf("afloat: read the log of group %d from entry %d to %d: %w", g.id, first, last, err)
+		}
+		all, last = all && uint64(len(page)) == last-first+1, first-1
+		for _, e := range slices.Backward(page) {
+			if machine.IsCommand(&e) {
+				commands, maxBytes = append(commands, e), maxBytes-len(e.Data)
+			}
+		}
+	}
+	all = all && last < st.First && len(commands) <= most
+	commands = commands[:min(len(commands), most)]
+	slices.Reverse(commands)
+	return commands, all, nil
+}

@@ -27,7 +27,7 @@ func (c *Client) CommitFounding(ctx context.Context) (committed bool, err error)
 	if err != nil || c.cluster.FirstRollout != nil || s.dir.Rollout != nil || s.commonLevels()[directoryKind].Protocol < protocolOfFences {
 		return false, err
 	}
-	err = c.Commit(ctx, Rollout{})
+	err = c.Commit(ctx, Rollout{NoRehearsal: true}) // A new fleet has no earlier rules to compare with.
 	return err == nil, err
 }
 

@@ -67,19 +67,28 @@ func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, p
 }
 
 // rehearseCommit tries the new application feature levels on copies of live groups, if committing the rollout would
-// raise any, and otherwise returns no report. An error blocks the commit.
+// raise any, and otherwise returns no report. An error blocks the commit, which is also so if nothing could be tried.
 func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, paused func() error) (*rehearsal.Report, error) {
 	levels := s.commonLevels()
 	raises := slices.ContainsFunc(s.dir.Groups, func(p Placement) bool {
 		lead := s.leads[p.Group]
 		return lead != nil && lead.Level.App < levels[lead.Kind].App
 	})
-	if r.NoRehearsal || !raises {
+	if r.NoRehearsal {
 		return nil, nil //nolint:nilnil // There is nothing to report.
+	}
+	if err := s.untriedMigration(); err != nil || !raises {
+		return nil, err
 	}
 	report, err := c.rehearse(ctx, s, rehearsal.Options{}, paused)
 	if report.Err() != nil {
-		err = fmt.Errorf("%w; roll forward to a mended build, or run `afloat rollout back`", err)
+		return &report, fmt.Errorf("%w; roll forward to a mended build, or run `afloat rollout back`", err)
+	}
+	if err == nil && !c.hostsCannotFork {
+		err = report.Passed()
+	}
+	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrPaused) {
+		err = fmt.Errorf("%w; mend that, or add --no-rehearsal to turn the new rules on untried", err)
 	}
 	return &report, err
 }

@@ -56,6 +56,9 @@ func (s *Service) explained(kind afloat.Kind, db *state.DB) afloat.Kind {
 	kind.Explain = func(sm afloat.StateMachine, c *afloat.Command, n statemachine.Narrator) error {
 		e.narrator = n
 		defer func() { e.narrator = nil }()
+		if c.Repeated {
+			c.Data = asNew(c.Data)
+		}
 		return sm.Apply(append([]*afloat.Command{c}, e.migrationStep(sm, c)...))
 	}
 	kind.Rules = slices.Concat(ruleNames(commandSort, s.commands), ruleNames(messageSort, s.messages), ruleNames(timerSort, s.timers))
@@ -63,6 +66,18 @@ func (s *Service) explained(kind afloat.Kind, db *state.DB) afloat.Kind {
 		kind.Rules = append(kind.Rules, migrationSort+" "+name)
 	}
 	return kind
+}
+
+// asNew returns an entry with the application's commands in an entry that has already run, under other idempotency keys
+// and without deadlines. It leaves out all else, such as deliveries and moves.
+func asNew(entry []byte) []byte {
+	slots := route.Map{Founded: int(state.PurposeOf(entry).Founded)}
+	var commands [][]byte
+	for call := range state.CommandsIn(entry) {
+		call.ID, call.Until = call.ID+" (repeated)", 0
+		commands = append(commands, call.Command(slots))
+	}
+	return state.Pack(slots, commands)
 }
 
 // migrationStep returns the entry, if any, with which a throwaway copy of a group at the next application level takes

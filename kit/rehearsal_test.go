@@ -121,3 +121,12 @@ func TestARehearsalRunsTheNextLevelsMigrationAndMeetsItsPanic(t *testing.T) {
 		}
 	})
 }
+
+func TestTheCommitOfAnIdleFleetRehearsesItsLastPayments(t *testing.T) {
+	h, s := startHosts(t, 3, 2), newTill()
+	h.rollTo(s.Service)
+	must(s.pay.Do(h.ctx, h.client, "ada", "1", sale{To: "bob", Cents: 5}))
+	if err := h.admin.Commit(h.ctx, fleet.Rollout{}); err == nil || !strings.Contains(err.Error(), "broken invariant in command pay") {
+		t.Fatalf("the commit gives %v", err)
+	}
+}

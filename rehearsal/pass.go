@@ -38,14 +38,17 @@ type standing struct {
 type pass struct {
 	*driver
 	session uint64
+	// repeats means that the copies are given recent commands, and not the live log: see recent.go.
+	repeats bool
+	kinds   map[afloat.GroupID]string
 	// forks has the trial copies that are still running, by group. after has, for each group, the index after which
 	// entries run at the next application level.
 	forks map[afloat.GroupID][]standing
 	after map[afloat.GroupID]uint64
 }
 
-func (d *driver) pass(ctx context.Context, cast map[afloat.HostID][]candidate) error {
-	p := &pass{driver: d, session: 1 + rand.Uint64N(math.MaxUint64), after: map[afloat.GroupID]uint64{}}
+func (d *driver) pass(ctx context.Context, cast map[afloat.HostID][]candidate, repeats bool) error {
+	p := &pass{driver: d, session: 1 + rand.Uint64N(math.MaxUint64), repeats: repeats, kinds: map[afloat.GroupID]string{}, after: map[afloat.GroupID]uint64{}}
 	defer p.end(ctx, cast)
 	if err := p.load(ctx, cast); err != nil {
 		return err
@@ -55,8 +58,8 @@ func (d *driver) pass(ctx context.Context, cast map[afloat.HostID][]candidate) e
 		if err := p.wait(ctx, pause); err != nil {
 			return err
 		}
-		last = p.isOver()
-		requests, groups := p.nextRound(last), map[afloat.HostID][]afloat.GroupID{}
+		last = p.isOver() && !repeats // Repeated commands fit in one round, and all of them run.
+		requests, groups := p.nextRound(last || repeats), map[afloat.HostID][]afloat.GroupID{}
 		for id, req := range requests {
 			groups[id] = slices.Collect(maps.Keys(req.Round.Spans))
 		}
@@ -84,7 +87,7 @@ func (p *pass) load(ctx context.Context, cast map[afloat.HostID][]candidate) err
 	for id, candidates := range cast {
 		requests[id] = Request{Session: p.session, Start: &start{Groups: candidates, MaxBytes: cmp.Or(p.MaxBytes, defaultMaxBytes)}}
 		for _, c := range candidates {
-			groups[id] = append(groups[id], c.Group)
+			groups[id], p.kinds[c.Group] = append(groups[id], c.Group), c.Kind
 		}
 	}
 	replies := p.callAll(ctx, "make their forks", requests, groups)
@@ -95,6 +98,7 @@ func (p *pass) load(ctx context.Context, cast map[afloat.HostID][]candidate) err
 		for _, c := range cast[id] {
 			if reply.Cannot != "" {
 				p.leaveOut(c.Group, reply.Cannot)
+				p.trouble = fmt.Errorf("host %d cannot make forks: %s", id, reply.Cannot)
 			}
 		}
 	}
@@ -176,6 +180,9 @@ func (p *pass) count(group afloat.GroupID, forks []standing) {
 		}
 	}
 	p.findings.Add(found)
+	if slices.ContainsFunc(found.Rules, func(r status.Rule) bool { return r.Runs > 0 }) {
+		p.tried[p.kinds[group]] = true
+	}
 	if len(forks) < 2 || forks[0].Applied != forks[1].Applied || forks[0].Ended+forks[1].Ended != "" {
 		return
 	}

@@ -3,6 +3,7 @@
 //
 // Followers copy the states of some busy groups into separate processes. Such a copy is called a fork. The live log
 // then runs through each fork twice: in a control process at the live level, and in a trial process at the next level.
+// If the fleet is idle, the forks repeat their groups' last commands instead.
 // Only a [Report] leaves those processes. A fleet rehearses on fleet.Client.Rehearse, and before it commits a rollout.
 //
 // [Run] is the driver, which controls a rehearsal, and a [Stage] is a host's part in it. The package assumes only that
@@ -72,6 +73,7 @@ func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 		return Report{}, fmt.Errorf("a rehearsal needs a share of 0 to 100%%, and a time and a bound that are not negative: %w", afloat.ErrInvalid)
 	}
 	d := &driver{Fleet: fleet, Options: o, left: map[string][]afloat.GroupID{}, unfit: map[afloat.GroupID]bool{}, forked: map[afloat.GroupID]bool{}, rules: map[string]bool{}}
+	d.tried, d.unused, d.repeated = map[string]bool{}, map[string]bool{}, map[afloat.GroupID]bool{}
 	for tries := 0; !d.isOver() && tries < maxFruitlessPasses; {
 		cast, err := d.chooseCast(ctx)
 		if err != nil {
@@ -80,7 +82,7 @@ func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 			break
 		}
 		before := d.steps()
-		if err := d.pass(ctx, cast); err != nil {
+		if err := d.pass(ctx, cast, false); err != nil {
 			return d.report(), err
 		}
 		if tries++; d.steps() > before {
@@ -90,10 +92,22 @@ func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 	// If hosts or their trial copies were lost, a lack of findings proves nothing, and must not pass for a fleet that
 	// has nothing to rehearse.
 	if d.trouble != nil && len(d.findings.Faults) == 0 && (d.steps() == 0 || !d.isOver()) {
-		return d.report(), fmt.Errorf("the rehearsal was cut short; try again: %w", d.trouble)
+		return d.report(), d.cutShort()
 	}
-	return d.report(), nil
+	d.trouble = nil
+	err := d.repeatRecent(ctx)
+	if err == nil && d.trouble != nil && len(d.findings.Faults) == 0 && len(d.untried()) > 0 {
+		err = d.cutShort()
+	}
+	return d.report(), err
 }
+
+func (d *driver) cutShort() error {
+	return fmt.Errorf("the rehearsal was cut short; try again: %w", d.trouble)
+}
+
+// idle is why nothing was rehearsed if neither live entries nor repeated ones have run any rule.
+const idle = "the fleet is idle, and no recent command in its logs runs a rule"
 
 // maxFruitlessPasses is how many times in a row the groups may be copied without any of the application's rules running
 // on the copies, before the rehearsal gives up.
@@ -112,6 +126,10 @@ type driver struct {
 	left          map[string][]afloat.GroupID
 	// rules has the names of the rules, such as commands, that the rehearsed state machines declare.
 	rules map[string]bool
+	// tried has the kinds of which some rule has run at the next level, and unused those that have never had a command.
+	// repeated has the groups whose recent commands have been given to a trial copy.
+	tried, unused map[string]bool
+	repeated      map[afloat.GroupID]bool
 	// skipped is why the last poll of the hosts found no group to copy. trouble is the last failure that may be
 	// temporary.
 	skipped string
@@ -158,13 +176,18 @@ type placed struct {
 	candidate
 }
 
-// look polls the hosts, and returns the replicas that could be copied for the trial, by group.
-func (d *driver) look(ctx context.Context) map[afloat.GroupID][]placed {
+// toAll returns the same request for every host.
+func (d *driver) toAll(req Request) map[afloat.HostID]Request {
 	requests := map[afloat.HostID]Request{}
 	for _, id := range d.Hosts {
-		requests[id] = Request{}
+		requests[id] = req
 	}
-	replies, groups := d.callAll(ctx, "list their replicas", requests, nil), map[afloat.GroupID][]placed{}
+	return requests
+}
+
+// look polls the hosts, and returns the replicas that could be copied for the trial, by group.
+func (d *driver) look(ctx context.Context) map[afloat.GroupID][]placed {
+	replies, groups := d.callAll(ctx, "list their replicas", d.toAll(Request{}), nil), map[afloat.GroupID][]placed{}
 	d.Hosts, d.skipped = slices.Sorted(maps.Keys(replies)), "no host that is past its probation supports a higher application level than its groups have"
 	if len(replies) == 0 {
 		d.skipped = "no host takes part in rehearsals, as none of version 0.0.6 does"
@@ -209,7 +232,9 @@ func (d *driver) chooseCast(ctx context.Context) (map[afloat.HostID][]candidate,
 		if len(groups) > 0 && traffic(groups[0]) > 0 {
 			return d.cast(groups, now), nil
 		}
-		d.skipped = "the fleet is idle"
+		if len(now) > 0 {
+			d.skipped = idle
+		}
 	}
 	return nil, ctx.Err()
 }

@@ -190,9 +190,13 @@ func TestARehearsalSaysWhyItHasTriedNothing(t *testing.T) {
 		}
 	}
 	report, err := rehearsal.Run(t.Context(), h.fleet, rehearsal.Options{})
-	want("idle", report, err)
+	if want("idle", report, err); report.Passed() != nil {
+		t.Errorf("a group that has never had a command gives %v", report.Passed())
+	}
 	report, err = h.rehearse("panic", rehearsal.Options{MaxBytes: 4})
-	want("larger than --max-bytes", report, err)
+	if want("larger than --max-bytes", report, err); !errors.Is(report.Passed(), rehearsal.ErrUntried) {
+		t.Errorf("a group that is too large gives %v", report.Passed())
+	}
 	if err := h.Leader(1).Upgrade(t.Context(), afloat.Level{App: 2}); err != nil {
 		t.Fatal(err)
 	}
@@ -201,6 +205,44 @@ func TestARehearsalSaysWhyItHasTriedNothing(t *testing.T) {
 	}
 	report, err = rehearsal.Run(t.Context(), h.fleet, rehearsal.Options{})
 	want("higher application level", report, err)
+}
+
+func TestAnIdleGroupIsRehearsedOnItsLastCommands(t *testing.T) {
+	t.Parallel()
+	for command, want := range map[string]error{"count": nil, "panic": rehearsal.ErrFailed} {
+		h := newTheatre(t)
+		if _, err := h.Leader(1).NewSession().Propose(t.Context(), []byte(command)); err != nil {
+			t.Fatal(err)
+		}
+		report, err := rehearsal.Run(t.Context(), h.fleet, rehearsal.Options{})
+		if err != nil || !errors.Is(report.Passed(), want) || want == nil && (len(report.Rules) != 1 || report.Rules[0].Runs != 1) {
+			t.Fatalf("%v\n%s", err, report)
+		}
+	}
+}
+
+func TestAnIdleGroupWithoutALogDoesNotPass(t *testing.T) {
+	t.Parallel()
+	h := newTheatre(t)
+	if _, err := h.Leader(1).Propose(t.Context(), []byte("panic")); err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range h.IDs() {
+		if err := h.Host(id).Group(1).Snapshot(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if report, err := rehearsal.Run(t.Context(), h.fleet, rehearsal.Options{}); err != nil || !errors.Is(report.Passed(), rehearsal.ErrUntried) {
+		t.Fatalf("%v\n%s", err, report)
+	}
+}
+
+func TestARehearsalFailsWithoutATemporaryFolder(t *testing.T) {
+	h := newTheatre(t)
+	t.Setenv("TMPDIR", t.TempDir()+"/missing")
+	if report, err := h.rehearse("count", rehearsal.Options{}); err == nil || !strings.Contains(err.Error(), "cannot make forks") {
+		t.Fatalf("%v\n%s", err, report)
+	}
 }
 
 // The calls of one follower fail, and so it is as good as dead.

@@ -19,6 +19,9 @@ import (
 // another copy at the next application level.
 var ErrFailed = errors.New("the next level has failed its rehearsal")
 
+// ErrUntried means that no rule of some state machine has run at its next application level.
+var ErrUntried = errors.New("the next level could not be rehearsed")
+
 // Raise is the raise of a kind from one application level to another.
 type Raise struct {
 	Kind string `json:"kind"`
@@ -31,6 +34,11 @@ type Report struct {
 	Raises []Raise `json:"raises"`
 	// Skipped says why nothing was rehearsed, or is "".
 	Skipped string `json:"skipped,omitempty"`
+	// Untried are the kinds of which no rule has run. It leaves out those that have never had a command: their groups
+	// are as new, and could as well have begun at the next level.
+	Untried []string `json:"untried,omitempty"`
+	// Repeated means that some copies were given their groups' last commands again, for lack of live ones.
+	Repeated bool `json:"repeated,omitempty"`
 	// Groups are the groups that were copied for the trial, and Ran is how long their copies ran. LeftOut has the
 	// groups that could not be copied, keyed by the reason.
 	Groups  []afloat.GroupID            `json:"groups"`
@@ -47,14 +55,18 @@ type Report struct {
 func (d *driver) report() Report {
 	r := Report{
 		Raises: d.raises, Groups: slices.Sorted(maps.Keys(d.forked)), Ran: d.ran.Round(time.Millisecond),
-		LeftOut: d.left, Rules: d.findings.Rules, Faults: d.findings.Faults,
+		LeftOut: d.left, Rules: d.findings.Rules, Faults: d.findings.Faults, Untried: d.untried(), Repeated: len(d.repeated) > 0,
 	}
 	switch {
 	case d.steps() > 0 || len(r.Faults) > 0:
 	case d.trouble != nil:
 		r.Skipped = "hosts or forks were lost"
+	case len(r.Raises) > 0 && len(r.Untried) == 0:
+		r.Skipped = "the fleet is idle, and no group has ever had a command"
 	case len(r.Groups) > 0:
-		r.Skipped = "the fleet is idle, or at least the groups that were forked"
+		r.Skipped = idle
+	case len(r.LeftOut) > 0:
+		r.Skipped = "no group could be forked"
 	default:
 		r.Skipped = cmp.Or(d.skipped, "no group could be forked")
 	}
@@ -75,6 +87,19 @@ func (r Report) Err() error {
 	f := r.Faults[0]
 	first, _, _ := strings.Cut(f.Detail, "\n")
 	return fmt.Errorf("%w: %s: %s", ErrFailed, printable(headline(f)), printable(first))
+}
+
+// Passed returns nil if the next level may be turned on: the rehearsal has not failed, and has left no kind untried.
+// Otherwise its error matches [ErrFailed] or [ErrUntried].
+func (r Report) Passed() error {
+	if err := r.Err(); err != nil || len(r.Raises) > 0 && len(r.Untried) == 0 {
+		return err
+	}
+	why := cmp.Or(r.Skipped, "no rule of "+strings.Join(r.Untried, " or ")+" has run")
+	if reasons := slices.Sorted(maps.Keys(r.LeftOut)); len(reasons) > 0 {
+		why += fmt.Sprintf(" (group %d: %s)", slices.Min(r.LeftOut[reasons[0]]), reasons[0])
+	}
+	return fmt.Errorf("%w: %s", ErrUntried, printable(why))
 }
 
 func headline(f status.Fault) string {
@@ -98,6 +123,9 @@ func (r Report) String() string {
 		line(0, "Nothing was rehearsed: %s.", r.Skipped)
 	} else {
 		line(0, "Rehearsed %s, on forks of %d groups, for %.1f s:", strings.Join(raises, " and "), len(r.Groups), r.Ran.Seconds())
+	}
+	if r.Repeated && r.Skipped == "" {
+		line(1, "for lack of traffic, the groups' last commands were run again on their present states")
 	}
 	for _, rule := range r.Rules {
 		if rule.OtherResults+rule.OtherEffects == 0 {

@@ -69,9 +69,18 @@ type forked struct {
 	Group afloat.GroupID
 	Raise
 	progress
-	tail *afloat.Tail
+	// tail has the entries that the copy is to run. repeats means that those are recent commands, and not the live log.
+	tail    entrySource
+	repeats bool
 	// weight is how much each byte of the copy counts against the rehearsal's size limit, session.room.
 	weight int64
+}
+
+// entrySource is an [afloat.Tail], or a log that stands in for one.
+type entrySource interface {
+	Last() (index uint64, ended bool)
+	Take(upTo uint64) []backend.Entry
+	Close()
 }
 
 // session is the trial copies of groups that one rehearsal has on one host.
@@ -153,7 +162,7 @@ func (s *session) load(ctx context.Context, dir string, groups []candidate) erro
 	ctx, cancel := context.WithTimeout(ctx, loadTime)
 	defer cancel()
 	for _, c := range groups {
-		f := &forked{Group: c.Group, Raise: c.Raise}
+		f := &forked{Group: c.Group, Raise: c.Raise, repeats: c.Recent > 0}
 		if s.forks = append(s.forks, f); s.trial.Kinds[c.Kind].Level < c.To {
 			f.giveUp(fmt.Sprintf("the program does not give replay the kind %q at level %d", c.Kind, c.To))
 		} else if err := s.makeFork(ctx, f, dir, tailBytes/len(groups)); errors.Is(err, errNoRoom) {
@@ -173,8 +182,17 @@ func (s *session) makeFork(ctx context.Context, f *forked, dir string, tailBytes
 	if f.weight = diskFactor; s.trial.Kinds[f.Kind].OnDisk {
 		f.weight = 1
 	}
-	if f.tail, err = group.Tail(ctx, tailBytes); err != nil {
-		return err
+	var recent []backend.Entry
+	if f.repeats {
+		if recent, _, err = group.RecentCommands(ctx, maxRoundEntries, recentBytes); err != nil {
+			return err
+		}
+	} else {
+		tail, err := group.Tail(ctx, tailBytes)
+		if err != nil {
+			return err
+		}
+		f.tail = tail
 	}
 	file, err := os.CreateTemp(dir, "state-")
 	if err != nil {
@@ -192,6 +210,9 @@ func (s *session) makeFork(ctx context.Context, f *forked, dir string, tailBytes
 	state := fork.State{Kind: saved.Kind, File: file.Name(), Header: backend.Snapshot{
 		Position: backend.Position{Index: saved.Index, Term: saved.Term}, Levels: backend.Levels{Active: saved.Level, Pending: saved.Level}, Blob: 1, Size: saved.Bytes,
 	}}
+	if f.repeats {
+		f.tail = newRepeats(recent, state.Header.Position)
+	}
 	deadline, _ := ctx.Deadline()
 	for _, p := range []*fork.Process{s.control, s.trial} {
 		if fault := p.Load(f.Group, state, time.Until(deadline)).Stopped; fault != nil {
@@ -272,7 +293,7 @@ func (s *session) run(r *round) (Reply, error) {
 // advance runs a span of entries through a group's copy twice: in the control process at the live application level,
 // and then in the trial process at the next.
 func (s *session) advance(f *forked, span span, last bool, deadline time.Time) {
-	batch := fork.Batch{After: span.After, Entries: f.tail.Take(span.UpTo)}
+	batch := fork.Batch{After: span.After, Entries: f.tail.Take(span.UpTo), Repeats: f.repeats}
 	batch.Entries = slices.DeleteFunc(batch.Entries, func(e backend.Entry) bool { return e.Index <= f.Applied })
 	run := func(p *fork.Process, into *outcome) (r fork.Reply) {
 		if r = p.Run(f.Group, batch, time.Until(deadline)); r.Stopped == nil && last {

@@ -52,6 +52,8 @@ type Request struct {
 	Start   *start `json:"start,omitempty"`
 	Round   *round `json:"round,omitempty"`
 	End     bool   `json:"end,omitempty"`
+	// Recent also asks, with Session 0, how many commands each of those replicas could repeat.
+	Recent bool `json:"recent,omitempty"`
 }
 
 // Reply is the answer to a [Request]. Its fields are not for other programs.
@@ -73,6 +75,10 @@ type candidate struct {
 	Raise
 	Applied uint64 `json:"applied"`
 	Leads   bool   `json:"leads,omitempty"`
+	// Recent counts the commands in the replica's log that a copy could repeat. Unless it is 0, a copy is given those,
+	// and not the live log. Unused means that the group has never had a command. Both need [Request.Recent].
+	Recent int  `json:"recent,omitempty"`
+	Unused bool `json:"unused,omitempty"`
 }
 
 // start names the groups to copy, each with the application level to try on the copy.
@@ -98,7 +104,11 @@ type span struct {
 // Serve answers a request from a rehearsal's controller. A new rehearsal ends any earlier one on this host.
 func (s *Stage) Serve(ctx context.Context, req Request) (Reply, error) {
 	if req.Session == 0 {
-		return s.survey(ctx)
+		reply, err := s.survey(ctx)
+		if req.Recent {
+			s.countRecent(ctx, reply.Replicas)
+		}
+		return reply, err
 	}
 	s.mu.Lock()
 	if req.Start != nil && !s.closed && cannotFork() == "" {

@@ -19,6 +19,7 @@ func rehearseCommand() *cobra.Command {
 		Long: `Followers fork the states of the busiest groups into processes of their own, and run the
 live log through them at the live level and at the next. Nothing of a fork reaches a
 client. The report says what the next level changes, and which commands it has not seen.
+An idle fleet's forks run the last commands in their groups' logs again.
 The command fails if a fork panics, fails, hangs, breaks an invariant, or disagrees with
 another. It works as soon as a host on the new build has passed its probation.`,
 		Example: "  afloat rollout rehearse --cluster cluster.json --groups 10% --for 10m",

@@ -86,9 +86,13 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/afloat}
             - {name: cluster, mountPath: /etc/afloat/cluster}
+            # A commit's rehearsal copies some groups' states here.
+            - {name: scratch, mountPath: /tmp}
             # Each host sees only its own key.
             - {name: certs, mountPath: /etc/afloat/certs, subPathExpr: $(HOST_ID), readOnly: true}
       volumes:
+        - name: scratch
+          emptyDir: {}
         - name: cluster
           configMap: {name: afloat-cluster}
         - name: certs

@@ -43,6 +43,8 @@ type State struct {
 // Batch is the next part of a group's log.
 type Batch struct {
 	Entries []backend.Entry
+	// Repeats means that the entries' commands have already run on this state: see [statemachine.Command.Repeated].
+	Repeats bool
 	// After is the index after which the rehearsal begins. Entries up to it only bring the fork's state up to date.
 	After uint64
 	// Level is the application level at which the trial runs the later entries. It is 0 for the control.

@@ -59,9 +59,10 @@ type fork struct {
 	// live is the group's real application level.
 	live    uint16
 	digests map[string]uint64
-	// ran has the commands of the present batch, and begun is the step that is running.
-	ran   []command
-	begun step
+	// ran has the commands of the present batch, and begun is the step that is running. repeats is [Batch.Repeats].
+	ran     []command
+	begun   step
+	repeats bool
 }
 
 func (s *server) answer(req *request) (r Reply) {
@@ -138,6 +139,7 @@ func (f *fork) run(b *Batch, r *Reply) error {
 			return err
 		}
 	}
+	f.repeats = b.Repeats
 	first, _ := slices.BinarySearchFunc(b.Entries, b.After+1, func(e backend.Entry, index uint64) int { return cmp.Compare(e.Index, index) })
 	err := f.machine.Apply(b.Entries[:first], nil)
 	if f.ran = nil; err == nil && first < len(b.Entries) && f.machine.Level().App < b.Level {
@@ -180,7 +182,7 @@ func (f *fork) apply(sm statemachine.StateMachine, batch []*statemachine.Command
 	}
 	for _, c := range batch {
 		f.guard.begin(place{group: f.group, index: c.Index})
-		f.ran = append(f.ran, command{Index: c.Index})
+		f.ran, c.Repeated = append(f.ran, command{Index: c.Index}), f.repeats
 		if err := explain(sm, c, f); err != nil {
 			return err
 		}

@@ -10,6 +10,9 @@ const (
 	// the snapshot's size. That is half the threshold of the migration itself, since the log keeps growing until it is
 	// copied.
 	earlyParts = 2 * store.LogWorthCopying
+	// rehearsalEntries is how much of a log is kept for a migration while the application's next level is still to be
+	// turned on. If the group is idle by then, the commit's rehearsal has no other commands to try.
+	rehearsalEntries = 128
 )
 
 // compactForMirror runs on each slow timer tick. During a migration, it shortens the logs that the store is waiting to
@@ -27,6 +30,10 @@ func (s *Shard) compactForMirror() {
 func (r *replica) compactForMirror() (done bool) {
 	current := *r.node.Snapshot()
 	r.shard.touch(r)
+	var keep uint64
+	if r.machine.Kind().Level > r.level.App {
+		keep = rehearsalEntries
+	}
 	switch {
 	case r.broken != nil, r.diverged != nil, r.job.replica != nil && r.shard.host.Now-r.job.startedAt >= r.shard.config.RequestTimeout:
 		r.askedForMirror = false
@@ -35,15 +42,16 @@ func (r *replica) compactForMirror() (done bool) {
 		return false
 	case r.askedForMirror: // Ask only once, or a busy group would never be done.
 	case r.logExceeds(store.LogWorthCopying):
-		r.requestSnapshot(need{index: r.applied, dropLog: true, urgent: true})
+		r.requestSnapshot(need{index: r.applied, dropLog: keep == 0, urgent: true})
 		r.askedForMirror = true
 		return false
 	case max(r.node.Commit(), current.Index)-min(r.applied, r.node.Commit()) > replayingEntries:
 		return false
 	}
 	r.askedForMirror = false
-	if r.node.First() <= current.Index {
-		r.node.Compact(current, current.Index, true) // Keep what followers lack: copying that to the mirror is cheaper than sending a snapshot.
+	last := r.node.Last()
+	if upTo := min(current.Index, last-min(last, keep)); r.node.First() <= upTo {
+		r.node.Compact(current, upTo, true) // Keep what followers lack: copying that to the mirror is cheaper than sending a snapshot.
 	}
 	return true
 }

@@ -132,7 +132,7 @@ func (c *Cluster) bringUp(ctx context.Context, hosts []fleet.Host) error {
 	}
 	status, err := c.Fleet().Status(ctx)
 	if err == nil && status.Groups.MinProtocolLevel < 2 {
-		err = c.Fleet().Commit(ctx, fleet.Rollout{})
+		err = c.Fleet().Commit(ctx, fleet.Rollout{NoRehearsal: true})
 	}
 	if err != nil {
 		return fmt.Errorf("raise the level of the new cluster: %w", err)
