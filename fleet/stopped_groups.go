@@ -16,7 +16,7 @@ import (
 // uncheckedReplays returns an obstacle for each stopped group whose answered commands a rollout would run again on
 // another build, with nothing to compare the outcome with.
 func (s *survey) uncheckedReplays(c course, r Rollout) (found []obstacle) {
-	if c.action != actionForward || r.NoCompare {
+	if r.NoCompare {
 		return nil
 	}
 	for _, p := range s.guarded() {
@@ -29,17 +29,23 @@ func (s *survey) uncheckedReplays(c course, r Rollout) (found []obstacle) {
 			case report == nil:
 			case !hangs && (own == nil || own.Stopped == "" && own.Standing != standingStale):
 				works = true
-			case (hangs || own.machineFails() && !own.StoredBeforeFailure) && !report.runs(c.goal):
+			case (hangs || own.machineFails() && !own.StoredBeforeFailure) && c.bringsNewBuild(report):
 				unstored = append(unstored, id)
 			}
 		}
 		if !works && len(unstored) > 0 {
 			found = append(found, obstacle{replicaID{group: p.Group}, fmt.Errorf("%s has stopped or hangs, and its last state is not stored on %s, "+
 				"so the new build would run commands again that were already answered, and nothing could check it; "+
-				"if it gives the same results as the old build for all that did not fail, add --no-compare", groupName(p.Group), listed("host", unstored))})
+				"if it gives the same results as the old build for all that did not fail, run `afloat rollout forward` with --no-compare", groupName(p.Group), listed("host", unstored))})
 		}
 	}
 	return found
+}
+
+// bringsNewBuild reports whether a host would be restarted on another build, other than by a rollback. A rolling restart
+// does that if the program's file has been replaced.
+func (c course) bringsNewBuild(r *Report) bool {
+	return c.action == actionForward && !r.runs(c.goal) || c.action == actionRestart && slices.Contains(r.Replaced, r.name())
 }
 
 // machineFails reports whether the replica has stopped because of its state machine. Hosts of every version say so only

@@ -65,6 +65,13 @@ func TestAStoppedGroupWhoseStateIsNotStoredGetsANewBuildOnlyByAFlag(t *testing.T
 		if f.mustFail(c.Forward(f.ctx, fix), nil, "group 1 has stopped or hangs", "--no-compare"); f.restartCount() > 0 {
 			t.Fatalf("%d hosts were restarted", f.restartCount())
 		}
+		s, restart := must(f.surveyAll(f.ctx)), course{action: actionRestart}
+		if found := s.uncheckedReplays(restart, Rollout{}); len(found) > 0 {
+			t.Fatalf("a restart on the same build meets %v", found)
+		}
+		if s.reports[1].Replaced = []string{"v2"}; len(s.uncheckedReplays(restart, Rollout{})) != 1 {
+			t.Fatal("nothing stops a restart on a file that was replaced")
+		}
 		fix.NoCompare = true
 		f.must(c.Forward(f.ctx, fix))
 		f.expectCount(0)
