@@ -7,13 +7,18 @@ import (
 
 // A build's data migration normally waits for a new application level, and so for the commit. One that is declared at
 // a level that is already active would rewrite data at once, with entries that the old build cannot apply. So a host
-// that has left its starting build begins none, and the commit, which cannot rehearse such a migration, asks first.
+// that has left the committed build begins none, and the commit, which cannot rehearse such a migration, asks first.
 
-// AwaitsCommit reports whether the host runs a build from which the open rollout may still take it back, or cannot tell
-// yet. A service must then begin nothing that the rollout's starting build could not carry on.
+// AwaitsCommit reports whether a rollout is open and the host does not run the committed build, or cannot tell yet. A
+// service must then begin nothing that the committed build could not carry on.
 func (a *Agent) AwaitsCommit() bool {
-	dir := a.newest()
-	return dir.Version == 0 || dir.Rollout != nil && !isBuild(a.config.Release.Identity(), dir.Rollout.start(a.self.ID).build())
+	dir, identity := a.newest(), a.config.Release.Identity()
+	if dir.Rollout == nil || dir.Commit == nil {
+		return dir.Rollout != nil || dir.Version == 0
+	}
+	// A rollout may start from the goal of one that was never committed.
+	start, committed := dir.Rollout.start(a.self.ID), dir.Commit.Goal
+	return !isBuild(identity, start.build()) || start.name() != committed.name() || !isBuild(identity, committed.build())
 }
 
 // untriedMigration returns an error if the commit would set off a migration that no build has begun, and that no

@@ -7,13 +7,20 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-func TestOnlyAHostThatHasLeftItsStartingBuildAwaitsTheCommit(t *testing.T) {
+func TestOnlyAHostThatHasLeftTheCommittedBuildAwaitsTheCommit(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		f := startFleet(t, 3, 1, 3, "v2")
+		f := newFleet(t, 3, 1, 3)
+		f.file.FirstRollout = nil
+		f.up("v2")
+		f.must(f.Commit(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
 		fix := Rollout{To: Goal{"v2.1", "flat"}, Hosts: []afloat.HostID{1}}
 		if f.must(f.Forward(f.ctx, fix)); !f.agent(1).AwaitsCommit() || f.agent(2).AwaitsCommit() {
 			t.Fatalf("the canary says %v, and an old host %v", f.agent(1).AwaitsCommit(), f.agent(2).AwaitsCommit())
+		}
+		f.must(f.Forward(f.ctx, Rollout{}))
+		if f.must(f.Forward(f.ctx, Rollout{To: Goal{"v3", "flat"}, Hosts: fix.Hosts})); !f.agent(2).AwaitsCommit() {
+			t.Fatal("a build counts as committed because the next rollout has started from it")
 		}
 		f.must(f.Forward(f.ctx, Rollout{}))
 		f.must(f.Commit(f.ctx, Rollout{}))

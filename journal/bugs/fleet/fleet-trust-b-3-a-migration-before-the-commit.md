@@ -6,10 +6,12 @@
 
 **The cause.** The migrator ran whatever its own build declared at the group's level.
 
-**The fix.** A host that is off its starting build advances only migrations that the group has already begun (`Agent.AwaitsCommit`, `monitor.findBehind`). The commit would then run the new one untried, so it needs `--no-rehearsal`. Old replicas whose state machine fails narrow the way back.
+**The fix.** While a rollout is open, a host that is off the committed build advances only migrations that the group has already begun (`Agent.AwaitsCommit`, `monitor.findBehind`). The commit would then run the new one untried, so it needs `--no-rehearsal`. Old replicas whose state machine fails narrow the way back.
 
-**The tests.** `TestABuildThatMayBeRolledBackBeginsNoMigration`, `TestOnlyAHostThatHasLeftItsStartingBuildAwaitsTheCommit`, `TestACommitThatWouldBeginAnUnrehearsedMigrationNeedsAFlag`, `TestAnOldReleaseThatFailsOnTheLogNarrowsTheWayBack`, and the finder's script.
+The first version asked only whether the host was on its *starting* build. A run on real processes showed that to be wrong: the rollout to the mended build started from the uncommitted one, whose hosts then migrated.
+
+**The tests.** `TestABuildThatMayBeRolledBackBeginsNoMigration`, `TestOnlyAHostThatHasLeftTheCommittedBuildAwaitsTheCommit`, `TestACommitThatWouldBeginAnUnrehearsedMigrationNeedsAFlag`, `TestAnOldReleaseThatFailsOnTheLogNarrowsTheWayBack`, and the finder's script.
 
 **The cost.** If a rollout follows a commit so soon that some group has not begun that commit's migration, the group waits for an old leader or for the next commit.
 
-**What is left.** A host that is upgraded by hand, with no rollout open, has no starting build. Leaders sample their groups once a second, so a commit just after every leader has changed can miss the held migration.
+**What is left.** A host that is upgraded by hand, with no rollout open, is not held. Nor is an uncommitted build that has the committed one's name, once another rollout has started from it. Leaders sample their groups once a second, so a commit just after every leader has changed can miss the held migration.
