@@ -35,14 +35,14 @@ func (t *Tail) Take(upTo uint64) []backend.Entry { return t.tail.Take(upTo) }
 func (t *Tail) Close() { t.tail.Close() }
 
 // RecentCommands returns some of the last commands that the replica has applied and still has in its log, in order:
-// up to most of them, and about maxBytes. all means that the group began empty, and has had no other command.
+// up to most of them, and about maxBytes. all means that there has been no other since the group was bootstrapped.
 func (g *Group) RecentCommands(ctx context.Context, most, maxBytes int) (commands []backend.Entry, all bool, err error) {
 	const pageEntries = 256
 	st, err := g.Status(ctx)
 	if err != nil {
 		return nil, false, err
 	}
-	all, last := st.SnapshotBytes == 0 && !st.ThinSnapshot, st.Applied
+	all, last := st.First <= 2, st.Applied // A bootstrap's snapshot has index 1.
 	for last >= st.First && last > 0 && len(commands) < most && maxBytes > 0 {
 		first := max(st.First, last-min(last, pageEntries)+1)
 		page, err := g.loop.host.store.Entries(g.id, first, last, maxBytes)

@@ -130,3 +130,10 @@ func TestTheCommitOfAnIdleFleetRehearsesItsLastPayments(t *testing.T) {
 		t.Fatalf("the commit gives %v", err)
 	}
 }
+
+func TestAFleetThatNoClientHasUsedIsCommittedWithoutAFlag(t *testing.T) {
+	h := startHosts(t, 3, 30)
+	h.rollTo(newTill().Service)
+	must(h.client.Cut(h.ctx)).Close() // Every group gets an entry that runs no rule.
+	check(t, h.admin.Commit(h.ctx, fleet.Rollout{}))
+}

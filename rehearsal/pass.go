@@ -161,6 +161,8 @@ func (p *pass) take(replies map[afloat.HostID]Reply) {
 				p.trouble = errors.New(f.Ended)
 			case !f.Final || f.Applied < f.Available:
 				p.forks[group] = append(p.forks[group], f)
+			case p.repeats:
+				delete(p.unrun, group)
 			}
 		}
 	}

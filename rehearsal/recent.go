@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"slices"
 
@@ -19,21 +20,33 @@ import (
 const (
 	// recentBytes bounds the commands of one group that are repeated.
 	recentBytes = 4 << 20
-	// mostRecentGroups is how many groups with commands a host looks for. Each takes a read of the log.
-	mostRecentGroups = 64
+	// mostRecentGroups is how many groups with commands a host looks for. Each takes a read of the log. A group that has
+	// had at most fewCommands in all does not count, since those may be a state machine's own, which run no rule.
+	mostRecentGroups, fewCommands = 64, 32
+	// emptyBytes is the most that the snapshot of a state without data is taken to have.
+	emptyBytes = 1 << 10
 )
 
 // countRecent says of each replica how many commands it could repeat, the most advanced replicas first. One whose log
 // cannot be read has none.
 func (s *Stage) countRecent(ctx context.Context, replicas []candidate) {
 	slices.SortStableFunc(replicas, func(a, b candidate) int { return cmp.Compare(b.Applied, a.Applied) })
+	used := map[string]bool{}
 	for i, found := 0, 0; i < len(replicas) && found < mostRecentGroups; i++ {
 		c := &replicas[i]
-		commands, all, _ := s.host.Group(c.Group).RecentCommands(ctx, maxRoundEntries, recentBytes)
-		if c.Recent, c.Unused = len(commands), all && len(commands) == 0; c.Recent > 0 {
+		group := s.host.Group(c.Group)
+		commands, all, _ := group.RecentCommands(ctx, maxRoundEntries, recentBytes)
+		c.Recent, c.Whole = len(commands), all && len(commands) <= fewCommands && !used[c.Kind] && holdsNoData(ctx, group)
+		if used[c.Kind] = !c.Whole; c.Recent > 0 && !c.Whole {
 			found++
 		}
 	}
+}
+
+// holdsNoData tells a new group from one that was bootstrapped from a backup, whose log may be as short.
+func holdsNoData(ctx context.Context, group *afloat.Group) bool {
+	_, err := group.Backup(ctx, &stateWriter{Writer: io.Discard, left: emptyBytes}, 0)
+	return err == nil
 }
 
 // repeats is a log of new entries that repeat earlier commands.
@@ -62,10 +75,23 @@ func (r *repeats) Take(upTo uint64) []backend.Entry {
 	return taken
 }
 
-// untried returns the kinds whose next level has had no rule run, although clients have used them.
+// recent is what a rehearsal knows of the groups' recent commands.
+type recent struct {
+	// whole has the kinds whose groups are all as new, and still have every command in their logs.
+	whole map[string]bool
+	// unrun has the kind of each group with commands, until a copy has run them. repeated has the groups that were given
+	// to a copy.
+	unrun    map[afloat.GroupID]string
+	repeated map[afloat.GroupID]bool
+}
+
+// untried returns the kinds of which no rule has run at the next level. It leaves out a kind if none has ever run: all
+// commands that its groups have had were repeated, to no effect.
 func (d *driver) untried() (kinds []string) {
+	unrun := slices.Collect(maps.Values(d.unrun))
 	for _, raise := range d.raises {
-		if !d.tried[raise.Kind] && !d.unused[raise.Kind] && !slices.Contains(kinds, raise.Kind) {
+		unused := d.whole[raise.Kind] && !slices.Contains(unrun, raise.Kind)
+		if !d.tried[raise.Kind] && !unused && !slices.Contains(kinds, raise.Kind) {
 			kinds = append(kinds, raise.Kind)
 		}
 	}
@@ -73,15 +99,17 @@ func (d *driver) untried() (kinds []string) {
 }
 
 // repeatRecent runs recent commands through copies of the groups that have the most, until every kind has been tried.
+// It gives up on a kind after a few passes, unless the remaining groups can show that no client has used it.
 func (d *driver) repeatRecent(ctx context.Context) error {
 	if len(d.untried()) == 0 || len(d.findings.Faults) > 0 {
 		return nil
 	}
 	replicas := d.lookForRecent(ctx)
-	for tries := 0; tries < maxFruitlessPasses && len(d.findings.Faults) == 0; tries++ {
+	for passes := 0; len(d.findings.Faults) == 0; passes++ {
 		cast, taken, untried := map[afloat.HostID][]candidate{}, map[string]int{}, d.untried()
 		for _, r := range replicas {
-			if slices.Contains(untried, r.Kind) && !d.unfit[r.Group] && !d.repeated[r.Group] && taken[r.Kind] < leastGroups && len(cast[r.host]) < maxForksOnHost {
+			wanted := passes < maxFruitlessPasses && taken[r.Kind] < leastGroups || passes > 0 && d.whole[r.Kind]
+			if wanted && slices.Contains(untried, r.Kind) && !d.unfit[r.Group] && !d.repeated[r.Group] && len(cast[r.host]) < maxForksOnHost {
 				cast[r.host], d.repeated[r.Group] = append(cast[r.host], r.candidate), true
 				taken[r.Kind]++
 			}
@@ -96,19 +124,21 @@ func (d *driver) repeatRecent(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// lookForRecent polls the hosts, and returns the replicas that can repeat commands, those with the most first. It also
-// notes the kinds that no client has ever used.
+// lookForRecent polls the hosts, fills in d.recent, and returns the replicas that can repeat commands, those with the
+// most first.
 func (d *driver) lookForRecent(ctx context.Context) (replicas []placed) {
-	replies, used := d.callAll(ctx, "read their recent logs", d.toAll(Request{Recent: true}), nil), map[string]bool{}
+	d.recent = recent{whole: map[string]bool{}, unrun: map[afloat.GroupID]string{}, repeated: map[afloat.GroupID]bool{}}
+	replies := d.callAll(ctx, "read their recent logs", d.toAll(Request{Recent: true}), nil)
 	for _, id := range slices.Sorted(maps.Keys(replies)) {
 		for _, c := range replies[id].Replicas {
-			if used[c.Kind] = used[c.Kind] || !c.Unused; c.Recent > 0 && replies[id].Cannot == "" {
+			whole, seen := d.whole[c.Kind]
+			if d.whole[c.Kind] = c.Whole && (whole || !seen) && len(replies) == len(d.Hosts); c.Recent == 0 {
+				continue
+			}
+			if d.unrun[c.Group] = c.Kind; replies[id].Cannot == "" {
 				replicas = append(replicas, placed{id, c})
 			}
 		}
-	}
-	for kind, isUsed := range used {
-		d.unused[kind] = !isUsed && len(replies) == len(d.Hosts)
 	}
 	slices.SortStableFunc(replicas, func(a, b placed) int { return cmp.Compare(b.Recent, a.Recent) })
 	return replicas

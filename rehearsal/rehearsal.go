@@ -73,7 +73,7 @@ func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 		return Report{}, fmt.Errorf("a rehearsal needs a share of 0 to 100%%, and a time and a bound that are not negative: %w", afloat.ErrInvalid)
 	}
 	d := &driver{Fleet: fleet, Options: o, left: map[string][]afloat.GroupID{}, unfit: map[afloat.GroupID]bool{}, forked: map[afloat.GroupID]bool{}, rules: map[string]bool{}}
-	d.tried, d.unused, d.repeated = map[string]bool{}, map[string]bool{}, map[afloat.GroupID]bool{}
+	d.tried = map[string]bool{}
 	for tries := 0; !d.isOver() && tries < maxFruitlessPasses; {
 		cast, err := d.chooseCast(ctx)
 		if err != nil {
@@ -126,10 +126,9 @@ type driver struct {
 	left          map[string][]afloat.GroupID
 	// rules has the names of the rules, such as commands, that the rehearsed state machines declare.
 	rules map[string]bool
-	// tried has the kinds of which some rule has run at the next level, and unused those that have never had a command.
-	// repeated has the groups whose recent commands have been given to a trial copy.
-	tried, unused map[string]bool
-	repeated      map[afloat.GroupID]bool
+	// tried has the kinds of which some rule has run at the next level.
+	tried map[string]bool
+	recent
 	// skipped is why the last poll of the hosts found no group to copy. trouble is the last failure that may be
 	// temporary.
 	skipped string

@@ -34,7 +34,7 @@ type Report struct {
 	Raises []Raise `json:"raises"`
 	// Skipped says why nothing was rehearsed, or is "".
 	Skipped string `json:"skipped,omitempty"`
-	// Untried are the kinds of which no rule has run. It leaves out those that have never had a command: their groups
+	// Untried are the kinds of which no rule has run. It leaves out those that no client has used: their groups
 	// are as new, and could as well have begun at the next level.
 	Untried []string `json:"untried,omitempty"`
 	// Repeated means that some copies were given their groups' last commands again, for lack of live ones.
@@ -62,7 +62,7 @@ func (d *driver) report() Report {
 	case d.trouble != nil:
 		r.Skipped = "hosts or forks were lost"
 	case len(r.Raises) > 0 && len(r.Untried) == 0:
-		r.Skipped = "the fleet is idle, and no group has ever had a command"
+		r.Skipped = "the fleet is idle, and no client has ever written to it"
 	case len(r.Groups) > 0:
 		r.Skipped = idle
 	case len(r.LeftOut) > 0:

@@ -76,9 +76,9 @@ type candidate struct {
 	Applied uint64 `json:"applied"`
 	Leads   bool   `json:"leads,omitempty"`
 	// Recent counts the commands in the replica's log that a copy could repeat. Unless it is 0, a copy is given those,
-	// and not the live log. Unused means that the group has never had a command. Both need [Request.Recent].
+	// and not the live log. Whole means that the group has had no others, and holds next to no data. Both need [Request.Recent].
 	Recent int  `json:"recent,omitempty"`
-	Unused bool `json:"unused,omitempty"`
+	Whole  bool `json:"whole,omitempty"`
 }
 
 // start names the groups to copy, each with the application level to try on the copy.

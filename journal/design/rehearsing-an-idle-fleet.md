@@ -14,4 +14,4 @@ A migration to another backend drops long logs, which would leave nothing after 
 
 Replicas keep different parts of the log, so one host forks each group, and rules that are not deterministic go unnoticed.
 
-A kind that has never had a command is exempt. Its groups could as well have been founded at the new level, and a first try of the README's commands would otherwise end in a refusal.
+A kind that no client has used is exempt. That is shown by whole logs whose commands, if any, all run no rule, since even a new group of the kit has an entry of its own. Such groups could as well have been founded at the new level, and a first try of the README's commands would otherwise end in a refusal.
