@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"os"
 	"os/signal"
 	"slices"
@@ -32,6 +33,7 @@ type doorSettings struct {
 	cluster                        clusterFlags
 	passwordFile, hostPasswordFile string
 	certFile, keyFile, clientCA    string
+	clusterName                    string
 	unmarkedWrites                 unmarkedWrites
 	logLevel                       slog.Level
 	watched                        []*password.File
@@ -80,7 +82,7 @@ loopback.`,
 	f.StringVar(&s.hostPasswordFile, "host-password-file", "", "`file` with the hosts' password (default: that of --password-file)")
 	f.StringVar(&s.certFile, "tls-cert", "", "PEM `file` with the door's certificate; turns on TLS for clients")
 	f.StringVar(&s.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
-	f.StringVar(&s.clientCA, "tls-client-ca", "", "PEM `file` of authorities; clients must show a certificate from one of them")
+	f.StringVar(&s.clientCA, "tls-client-ca", "", "PEM `file` of authorities; clients must show a certificate from one of them; of the cluster's own, a client's or an operator's")
 	s.unmarkedWrites.declare(f)
 	// --insecure saves setting up certificates; its gain in speed was not measured. It is off by default because anyone
 	// who reaches the port can then read and write every key. Use it on a network that nobody else can reach. See
@@ -108,6 +110,7 @@ func (s *doorSettings) resolveHosts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.clusterName = cmp.Or(cluster.Name, "afloat")
 	hosts := &s.Door.Hosts
 	if hosts.Addrs = clientAddrs(cluster); len(hosts.Addrs) == 0 {
 		return errors.New(`the cluster file gives no host a "client" address`)
@@ -180,7 +183,23 @@ func (s *doorSettings) verifyClient(state tls.ConnectionState) error {
 	for _, cert := range state.PeerCertificates[1:] {
 		options.Intermediates.AddCert(cert)
 	}
-	_, err = state.PeerCertificates[0].Verify(options)
+	if _, err = state.PeerCertificates[0].Verify(options); err != nil {
+		return err
+	}
+	return s.checkRole(state)
+}
+
+// checkRole refuses a certificate with one of Afloat's names, unless it is that of a client or an operator of this
+// cluster. The cluster's authority also signs for viewers, consumers and hosts, and the proxy cannot know which hosts
+// are retired. A certificate without such a name is from an authority that was listed only to admit its holders.
+func (s *doorSettings) checkRole(state tls.ConnectionState) error {
+	if !slices.ContainsFunc(state.PeerCertificates[0].URIs, func(name *url.URL) bool { return name.Scheme == "afloat" }) {
+		return nil
+	}
+	id, err := certs.Identify(state)
+	if err == nil && (id.Cluster != s.clusterName || id.Role != certs.Client && id.Role != certs.Operator) {
+		return fmt.Errorf("the peer is %s, and only a client or an operator of cluster %q may use this door", id, s.clusterName)
+	}
 	return err
 }
 
