@@ -52,7 +52,7 @@ func TestAClientThatMarksNothingLosesItsConnectionAndNeverHasItsSlotOpened(t *te
 		s.automatic.Store(true)
 		c := s.connect().sendUnmarked("ONCE 1 1 0 0 INCRBY b x").expect("-ERR value")
 		time.Sleep(900 * time.Millisecond)
-		c.sendUnmarked("ONCE 1 2 0 0 INCR b", "GET b", "GET a").expect(behindFailure, behindFailure, "$-1").expectEnd()
+		c.sendUnmarked("ONCE 1 2 0 0 INCR b", "GET b", "GET a").expect(perhapsEarlier+behindFailure[1:], behindFailure, "$-1").expectEnd()
 		s.connect().sendUnmarked("GET b", "ONCE 1 2 0 0 INCR b").expect("$-1", ":1")
 	})
 }

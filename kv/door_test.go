@@ -124,7 +124,7 @@ func TestADoorPassesOnARefusalOnlyIfNoAttemptCanHaveBeenApplied(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 		_, addr := s.door()
 		c := s.network.terminal(t, addr)
-		for err, want := range map[error]string{afloat.ErrDiskFull: "-DISKFULL ", afloat.ErrLevel: "-FEATURE ", afloat.ErrTooOld: "-TOOOLD 9 "} {
+		for err, want := range map[error]string{afloat.ErrDiskFull: perhapsEarlier + "DISKFULL ", afloat.ErrLevel: "-FEATURE ", afloat.ErrTooOld: "-TOOOLD 9 "} {
 			c.send("ONCE 5 6 3 4 INCR b")
 			a := s.next()
 			if a.fail(err); a.ID != (afloat.RequestID{Client: 5, Seq: 6, Done: 3, After: 4}) {
@@ -133,7 +133,7 @@ func TestADoorPassesOnARefusalOnlyIfNoAttemptCanHaveBeenApplied(t *testing.T) {
 			c.expect(want).send("ONCE 5 6 3 4 INCR b")
 			s.next().fail(afloat.ErrUnknown)
 			s.next().fail(err)
-			c.expect("-UNKNOWN ")
+			c.expect("-UNKNOWN the write may")
 		}
 	})
 }

@@ -76,7 +76,7 @@ func TestNoWriteRunsBehindAnUnsafeOneOfItsSlotThoughItsDoorIsReplaced(t *testing
 		d := s.doors(DoorOptions{})
 		c := d.terminal().sendUnmarked("SET b 1").expect(unsafeWrite)
 		d.handOver()
-		c.sendUnmarked("GET b", "ONCE 1 1 0 0 DEL b", "ONCE 1 2 0 0 INCR a").expect("$-1", behindFailure, ":1").expectEnd()
+		c.sendUnmarked("GET b", "ONCE 1 1 0 0 DEL b", "ONCE 1 2 0 0 INCR a").expect("$-1", perhapsEarlier+behindFailure[1:], ":1").expectEnd()
 	})
 }
 

@@ -9,7 +9,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/clients/goredis"
+	"github.com/afloat-raft/afloat/kv/internal/command"
 )
 
 // goRedis returns a client of a door inside host 1.
@@ -90,4 +92,34 @@ func TestGoRedisKeepsOnceInOrderWithTheOtherCommandsOfItsKey(t *testing.T) {
 			t.Fatalf("the GET of %s behind its SET gave %q, %v", key, get.Val(), err)
 		}
 	}
+}
+
+const paymentWithID, perhapsEarlier = "ONCE 5 6 3 4 INCR b", "-UNKNOWN an earlier attempt with this id may be applied; this one got "
+
+func TestAWriteWithItsClientsIDIsCalledNotAppliedOnlyIfThatHoldsForEveryAttempt(t *testing.T) {
+	atServerAndDoor(t, ServerOptions{}, func(_ *testing.T, s entrance) {
+		c := s.connect().sendUnmarked(paymentWithID, paymentWithID)
+		s.next().fail(afloat.ErrDiskFull)
+		c.expect(perhapsEarlier+"DISKFULL", perhapsEarlier+"ERR an earlier command")
+		s.connect().sendUnmarked("SELECT 1", paymentWithID).expect("-ERR SELECT", perhapsEarlier+"ERR not run")
+		s.connect().sendUnmarked("MULTI", paymentWithID).expect("+OK", perhapsEarlier+"ERR transactions")
+
+		c = s.connect().send("INCR b")
+		s.next().fail(afloat.ErrDiskFull)
+		c.expect("-DISKFULL").send(paymentWithID)
+		s.next().answer(string(command.ReplyOverflow))
+		c.expect("-ERR incr").send("ONCE 5 7 3 4 INCRBY b x").expect("-ERR value").send("ONCE 5 7 3 4 DEL a b").expect("-CROSSSLOT")
+
+		c = s.connect().send("TAG 1 " + paymentWithID)
+		s.next().fail(afloat.ErrDiskFull)
+		c.expect("*4", ":1", ":", ":", "-DISKFULL")
+	})
+}
+
+func TestAResendThatFindsNoLeaderOrLacksThePasswordIsNotCalledNotApplied(t *testing.T) {
+	onFakeClock(t, ServerOptions{Password: "secret"}, func(_ *testing.T, s *stage) {
+		c := s.terminal(1).sendUnmarked(paymentWithID, "AUTH secret", paymentWithID)
+		s.next().fail(afloat.ErrUnavailable)
+		c.expect(perhapsEarlier+"NOAUTH", "+OK", perhapsEarlier+"ERR not run")
+	})
 }

@@ -458,6 +458,9 @@ func (l *load) record(r *request, h *host, call time.Duration, got reply, err er
 	case err != nil:
 		a.Error = noReply
 	case got.failed:
+		if _, refusal, found := strings.Cut(got.text, "; this one got "); found { // The record judges each attempt by itself.
+			got.text = refusal
+		}
 		a.Error, a.Text, _ = strings.Cut(got.text, " ")
 	default:
 		a.Reply = digest(got.text)

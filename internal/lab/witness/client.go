@@ -214,6 +214,9 @@ func (c *client) attempt(r *request, host string) (a Attempt, text string) {
 	if len(got.items) == 4 {
 		got = got.items[3]
 	}
+	if _, refusal, found := strings.Cut(got.text, "; this one got "); got.failed && found { // The record judges each attempt by itself.
+		got.text = refusal
+	}
 	a.conclude(got, err)
 	c.rec.write(&a)
 	return a, got.text
