@@ -278,7 +278,8 @@ func (s *Sim) LoseSector(path string, offset int64) error {
 }
 
 // BreakSector makes the sector of a file that holds an offset fail every read
-// with EIO. As on a real disk, it is sound again once it is overwritten whole.
+// with EIO, and every write to only a part of it. As on a real disk, it is sound again once it is overwritten whole,
+// or cut off.
 func (s *Sim) BreakSector(path string, offset int64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -77,6 +77,12 @@ func (f *simFile) WriteAt(p []byte, offset int64) (n int, err error) {
 		})
 	}
 	err = f.do(OpWrite, len(p), func() error {
+		end := offset + int64(len(p))
+		if slices.ContainsFunc(f.node.bad, func(at int64) bool { // The rest of such a sector would have to be read first.
+			return at < end && offset < at+sectorBytes && (offset > at || end < at+sectorBytes)
+		}) {
+			return syscall.EIO
+		}
 		if writeUpTo(len(p)); n < len(p) {
 			return syscall.ENOSPC
 		}
@@ -94,6 +100,7 @@ func (f *simFile) Truncate(size int64) error {
 			return syscall.ENOSPC
 		}
 		f.node.truncate(size)
+		f.node.bad = slices.DeleteFunc(slices.Clone(f.node.bad), func(at int64) bool { return at >= size })
 		return nil
 	}, nil)
 }

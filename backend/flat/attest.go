@@ -3,6 +3,7 @@ package flat
 import (
 	"errors"
 	"io/fs"
+	"syscall"
 
 	"github.com/afloat-raft/afloat/backend/syncguard"
 	"github.com/afloat-raft/afloat/disk"
@@ -32,15 +33,22 @@ func (in *instance) Attest() error {
 				return err
 			}
 		}
-		return disk.Write{File: w.attested, Bytes: syncguard.AppendStamp(nil, o.Instance, position{w.active.id, w.offset}.ordinal())}.Save()
+		stamp := syncguard.AppendStamp(nil, o.Instance, position{w.active.id, w.offset}.ordinal())
+		err = disk.Write{File: w.attested, Bytes: stamp}.Save()
+		if failed, ok := errors.AsType[*fs.PathError](err); ok && failed.Op == "write" && errors.Is(err, syscall.EIO) { // A failed sync is final.
+			if err = disk.Overwrite(w.attested, stamp); err == nil {
+				err = w.attested.Sync()
+			}
+		}
+		return err
 	})
 }
 
 // checkAttested refuses a log that ends before the position in SYNCED, or before Options.MinSequence. A SYNCED that
-// is missing or torn proves nothing.
+// is missing or torn proves nothing, and neither does one in a bad sector, once the store knows of that.
 func (in *instance) checkAttested(end position) error {
 	b, err := disk.ReadFile(in.options.FS, in.path(syncedName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !(in.options.Mend && errors.Is(err, disk.ErrLasting)) {
 		return err
 	}
 	if instance, synced, ok := syncguard.DecodeStamp(b); ok && instance == in.options.Instance && end.ordinal() < synced {

@@ -126,7 +126,7 @@ func (b *instance) rewrite(table string, content []byte) error {
 		return err
 	}
 	defer f.Close()
-	if _, err = f.WriteAt(content, 0); err != nil {
+	if err := disk.Overwrite(f, content); err != nil {
 		return err
 	}
 	if err := f.Truncate(int64(len(content))); err != nil {

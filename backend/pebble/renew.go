@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
@@ -84,7 +85,12 @@ func (fsys *files) mendCopies() error {
 		found := make([]byte, len(want))
 		if n, _ := f.ReadAt(found, 0); !bytes.Equal(found[:n], want) {
 			fsys.Fuse.Change(func() error {
-				if _, err := f.WriteAt(want, 0); err != nil {
+				if fsys.isOpen(name) { // Pebble may be appending to it.
+					_, err = f.WriteAt(want, 0)
+				} else {
+					err = disk.Overwrite(f, want)
+				}
+				if err != nil {
 					return err
 				}
 				return f.Sync()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
@@ -121,7 +122,7 @@ func (b *instance) stageRun(changes *pebble.Batch, at runPlace, value []byte) {
 // key as the entry at cut, and so must be written again. The entry before cut must be stored.
 //
 // If the value is damaged, that entry's key gets an empty value, so the log keeps its length and those entries still
-// read as damaged. An I/O error from the disk is returned.
+// read as damaged. An I/O error from the disk is returned, unless it is known to last.
 func (b *instance) survivors(changes *pebble.Batch, group backend.GroupID, cut uint64) ([]backend.Entry, error) {
 	it, err := b.db.NewIter(runsOf(group, cut-1, cut-1))
 	if err != nil {
@@ -136,7 +137,7 @@ func (b *instance) survivors(changes *pebble.Batch, group backend.GroupID, cut u
 	reader := b.newSpillReader()
 	defer reader.close()
 	run, err := reader.appendRunAt(nil, it, group)
-	if errors.Is(err, backend.ErrDamaged) || err == nil && run[0].Index >= cut {
+	if errors.Is(err, backend.ErrDamaged) || errors.Is(err, disk.ErrLasting) || err == nil && run[0].Index >= cut {
 		return nil, changes.Set(entryKey(group, cut-1), nil, nil)
 	} else if err != nil {
 		return nil, err

@@ -33,9 +33,10 @@ const (
 	StampMagic = "AFLSTMP1"
 	// StampBytes is the size of a record that [AppendStamp] writes.
 	StampBytes = len(StampMagic) + 8 + 8 + crc32.Size
+	// SyncedName is the file that records how much was synced.
+	SyncedName = "SYNCED"
 
 	instanceName = "INSTANCE"
-	syncedName   = "SYNCED"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -80,7 +81,7 @@ func Claim(o backend.Options) (_ *Folder, err error) {
 		return nil, err
 	}
 	f := &Folder{options: o}
-	path := filepath.Join(o.Dir, syncedName)
+	path := filepath.Join(o.Dir, SyncedName)
 	defer func() {
 		if err != nil {
 			f.release()
@@ -101,11 +102,12 @@ func Claim(o backend.Options) (_ *Folder, err error) {
 		return f, err
 	}
 	data, err := disk.ReadFile(o.FS, path)
-	if err != nil {
+	if err != nil && !(o.Mend && errors.Is(err, disk.ErrLasting)) {
 		return nil, missing(err)
 	}
+	err = nil
 	// SYNCED is usually written without a sync, so a crash may have left garbage in it. An invalid stamp proves
-	// nothing, and is ignored.
+	// nothing, and is ignored. So is one in a bad sector, once the store knows of that.
 	if instance, commits, ok := DecodeStamp(data); ok && instance == o.Instance {
 		f.synced = commits
 	}
@@ -182,8 +184,7 @@ func (f *Folder) write() error {
 	if f.file == nil {
 		return nil
 	}
-	_, err := f.file.WriteAt(AppendStamp(make([]byte, 0, StampBytes), f.options.Instance, f.synced), 0)
-	return err
+	return disk.Overwrite(f.file, AppendStamp(make([]byte, 0, StampBytes), f.options.Instance, f.synced))
 }
 
 // Recovered completes an Open in which the engine recovered the given number of durable commits. It returns ErrDamaged
@@ -210,8 +211,11 @@ func (f *Folder) Reread() error {
 	if err := checkInstance(f.options); err != nil {
 		return err
 	}
-	_, err := disk.ReadFile(f.options.FS, filepath.Join(f.options.Dir, syncedName))
-	return missing(err)
+	synced, err := f.options.FS.Open(filepath.Join(f.options.Dir, SyncedName)) // Its content may be anything.
+	if err != nil {
+		return missing(err)
+	}
+	return synced.Close()
 }
 
 // Renew rewrites the file INSTANCE, in which damage would otherwise go unnoticed until the next Open. It may overlap

@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/syncguard"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
@@ -183,7 +185,7 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 	if !isMirror {
 		if copies, err = s.readCopies(p); errors.Is(err, folder.ErrUnread) {
 			return err
-		} else if err != nil && !s.lostCopy.Swap(true) {
+		} else if err != nil && !s.lostProof.Swap(true) {
 			s.log.Error("a copy of one of the last batches is lost; check the disk", "err", err)
 		}
 	} else if !o.ReadOnly && r.KeepsCopies() {
@@ -194,14 +196,29 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 	o.MinSequence = copies.leastSequence()
 	// Only the primary backend is repaired as it is opened. A second (mirror) backend's damage must be reported, and
 	// the mirror can be copied afresh.
-	if i.Backend, err = openReaching(driver, o); errors.Is(err, backend.ErrDamaged) && p.Created && p.Instance == r.Authority.Instance {
-		if o.Mend = true; copies.areComplete(s.found.Sequence) {
-			o.Copies = copies.last()
-		}
-		s.mended.Store(true)
-		i.Backend, err = openReaching(driver, o)
+	err = i.open(driver, o, copies, isMirror)
+	if !unreadable(err) || !p.Created || p.Instance != r.Authority.Instance {
+		return err
 	}
-	if err != nil {
+	if o.Mend = true; copies.areComplete(s.found.Sequence) {
+		o.Copies = copies.last()
+	}
+	if errors.Is(err, backend.ErrDamaged) {
+		s.mended.Store(true)
+	}
+	retrying := s.retryingReads(o.FS)
+	retrying.OnLasting = func(path string) {
+		if s.mended.Store(true); filepath.Base(path) == syncguard.SyncedName && !r.KeepsCopies() {
+			s.lostProof.Store(true)
+		}
+	}
+	o.FS = retrying
+	return i.open(driver, o, copies, isMirror)
+}
+
+// open is one attempt of recover. copies is ignored for a mirror.
+func (i *instance) open(driver backend.Driver, o backend.Options, copies lastCopies, isMirror bool) (err error) {
+	if i.Backend, err = openReaching(driver, o); err != nil {
 		return err
 	}
 	i.names.StopLearning()
@@ -212,7 +229,7 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 		i.sharer, _ = i.Backend.(backend.Sharer) // a wrapper may hide it
 	}
 	if isMirror && i.Sequence() != 0 { // a mirror that is catching up has sync number 0
-		copies, _, err = s.copiesFor(i)
+		copies, _, err = i.store.copiesFor(i)
 	}
 	if !errors.Is(err, folder.ErrUnread) { // After a bad sector, lacksCopied keeps the mirror from counting as complete.
 		err = i.putBack(copies, isMirror, o.ReadOnly)

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
@@ -82,7 +83,7 @@ func (s *Store) staysDamaged(cause error) bool {
 		how = retrying
 	}
 	err := s.tryOpening(s.current().Authority, how)
-	return errors.Is(err, backend.ErrDamaged) || errors.Is(err, folder.ErrLasting)
+	return errors.Is(err, backend.ErrDamaged) || errors.Is(err, disk.ErrLasting)
 }
 
 func (s *Store) tryOpening(p record.Place, how access) error {

@@ -111,7 +111,7 @@ func (s *Store) gatherEvidence() (e freshness.Evidence, boot uint64, err error) 
 		return e, 0, err
 	}
 	e.MemoryRestored = e.MemoryRestored || restored
-	e.ShownOld, e.TakenUpStale, e.TrustDisk = s.history.AwaitsRenewal(), s.current().JustTakenUp(), s.options.TrustDisk && !s.lostCopy.Load()
+	e.ShownOld, e.TakenUpStale, e.TrustDisk = s.history.AwaitsRenewal(), s.current().JustTakenUp(), s.options.TrustDisk && !s.lostProof.Load()
 	for i := range s.opened {
 		e.AnyProven = e.AnyProven || s.opened[i].Standing == backend.Proven
 		e.AnyUnproven = e.AnyUnproven || s.opened[i].Standing == backend.Unproven

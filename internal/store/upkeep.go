@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -28,14 +29,29 @@ func (s *Store) upkeep() bool {
 	}
 	more, err := s.tidy(authority)
 	if err != nil {
-		// No acknowledged write depends on freeing space, so a failure does not stop the store. If the disk is gone,
-		// the writer will find out.
+		// No acknowledged write depends on freeing space, so a failure stops the store only if it has ended the backend.
+		s.stopIfFailed(authority)
 		s.log.Warn("could not give back disk space; will try again", "err", err)
 		s.mu.Lock()
 		s.space.tidyAt = now + spaceInterval
 		s.mu.Unlock()
 	}
 	return more && err == nil
+}
+
+// stopIfFailed stops the store if its primary backend can take no more writes, which an idle store would not find out.
+// If the writer is at work, it will find out itself.
+func (s *Store) stopIfFailed(authority *instance) {
+	if !s.flushMu.TryLock() {
+		return
+	}
+	defer s.flushMu.Unlock()
+	authority.writing.Lock() // it may just have become the mirror
+	err := authority.Sync()
+	authority.writing.Unlock()
+	if err != nil && s.current().Authority.Instance == authority.id {
+		_ = s.stop(fmt.Errorf("the backend has stopped: %w", err)) // the host learns of the error from Failed
+	}
 }
 
 // tidy deletes one obsolete snapshot, and does one step of reclaiming the backend's unused space. It reports whether

@@ -25,7 +25,7 @@ func ReadEvidence(fsys RetryingFS, path string) ([]byte, error) {
 	switch {
 	case err == nil, errors.Is(err, fs.ErrNotExist):
 		return content, nil
-	case errors.Is(err, ErrLasting):
+	case errors.Is(err, disk.ErrLasting):
 		return nil, fmt.Errorf("%s %w (%v); check the disk. Delete the file only if none of the host's volumes was restored from a backup", path, ErrBadSector, err)
 	case errors.Is(err, syscall.EIO):
 		return nil, fmt.Errorf("%s %w (%v); try again", path, ErrUnread, err)

@@ -15,15 +15,14 @@ const LastingTime = time.Second
 // readTries is how often a read that fails with EIO is tried within LastingTime.
 const readTries = 64
 
-// ErrLasting marks an EIO that one read has returned at every try. That tells a lost sector from a disk that fails reads at random.
-var ErrLasting = errors.New("at every try")
-
 // RetryingFS is a view of the disk whose read-only files repeat each read that fails with EIO.
 type RetryingFS struct {
 	disk.FS
 	// Now is the store's clock. RealTime says that it is the real one, so that it is worth sleeping between tries.
 	Now      func() time.Duration
 	RealTime bool
+	// OnLasting, unless nil, is told of each file with a read that has failed at every try.
+	OnLasting func(path string)
 }
 
 func (p RetryingFS) Open(path string) (disk.File, error) {
@@ -31,12 +30,13 @@ func (p RetryingFS) Open(path string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return retryingFile{f, p}, nil
+	return retryingFile{f, p, path}, nil
 }
 
 type retryingFile struct {
 	disk.File
-	fs RetryingFS
+	fs   RetryingFS
+	path string
 }
 
 // ReadAt tries readTries times, or until LastingTime has passed if the disk is slow to fail, but at least twice.
@@ -47,7 +47,10 @@ func (f retryingFile) ReadAt(b []byte, offset int64) (int, error) {
 		if !errors.Is(err, syscall.EIO) {
 			return n, err
 		} else if try == readTries || try > 1 && now() >= end {
-			return n, fmt.Errorf("%w %w", err, ErrLasting)
+			if f.fs.OnLasting != nil {
+				f.fs.OnLasting(f.path)
+			}
+			return n, fmt.Errorf("%w %w", err, disk.ErrLasting)
 		}
 		if f.fs.RealTime {
 			time.Sleep(LastingTime / readTries)
