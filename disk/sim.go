@@ -67,6 +67,8 @@ type Sim struct {
 	life     uint64   // counts crashes; files and locks belong to one life
 	used     int64
 	capacity int64
+	// readsToWrite is set by ReadToWrite.
+	readsToWrite bool
 }
 
 // inode is a file's bytes, and the number of names that lead to them.
@@ -277,9 +279,16 @@ func (s *Sim) LoseSector(path string, offset int64) error {
 	return nil
 }
 
+// ReadToWrite makes each write to only a part of a broken sector fail with EIO. So it does on a real disk if the page is
+// not cached, since the rest must be read first.
+func (s *Sim) ReadToWrite() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readsToWrite = true
+}
+
 // BreakSector makes the sector of a file that holds an offset fail every read
-// with EIO, and every write to only a part of it. As on a real disk, it is sound again once it is overwritten whole,
-// or cut off.
+// with EIO. As on a real disk, it is sound again once it is overwritten whole, or cut off.
 func (s *Sim) BreakSector(path string, offset int64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

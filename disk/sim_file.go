@@ -78,7 +78,7 @@ func (f *simFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	}
 	err = f.do(OpWrite, len(p), func() error {
 		end := offset + int64(len(p))
-		if slices.ContainsFunc(f.node.bad, func(at int64) bool { // The rest of such a sector would have to be read first.
+		if f.sim.readsToWrite && slices.ContainsFunc(f.node.bad, func(at int64) bool {
 			return at < end && offset < at+sectorBytes && (offset > at || end < at+sectorBytes)
 		}) {
 			return syscall.EIO

@@ -16,6 +16,7 @@ import (
 // breakSectors gives a bad sector, at its start, to each of the primary backend's files whose name matches a pattern.
 func (r *rig) breakSectors(pattern string) {
 	r.t.Helper()
+	r.disk.ReadToWrite()
 	broken := 0
 	for path := range files(r.t, r.disk, r.current().Authority.Dir("/data")) {
 		if matches, _ := filepath.Match(pattern, filepath.Base(path)); matches {
