@@ -20,7 +20,7 @@ func (r *rig) breakSectors(pattern string) {
 	broken := 0
 	for path := range files(r.t, r.disk, r.current().Authority.Dir("/data")) {
 		if matches, _ := filepath.Match(pattern, filepath.Base(path)); matches {
-			r.must(r.disk.BreakSector(path, 0))
+			r.must(ignoreAbsent(r.disk.BreakSector(path, 0))) // Pebble deletes old files in the background
 			broken++
 		}
 	}
@@ -85,7 +85,7 @@ func TestABatchThatABadSectorHasStoppedDoesNotBlockTheNextStart(t *testing.T) {
 	r.stopCleanly()
 	r.open()
 	for path, content := range files(t, r.disk, r.current().Authority.Dir("/data")) {
-		if at := bytes.Index([]byte(content), u.Entries[1].Data[:64]); at >= 0 {
+		if at := bytes.Index([]byte(content), u.Entries[1].Data[:64]); at >= 0 && filepath.Ext(path) != ".log" {
 			r.must(r.disk.BreakSector(path, int64(at)))
 		}
 	}
