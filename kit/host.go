@@ -139,21 +139,17 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	return h, nil
 }
 
-// shutDown closes the agent, and then the database once the host's background work has ended. It does not wait for that
-// if a handler has never returned, since the work may be waiting for the handler's lock. The log has all that the
-// database lacks, as after a crash.
+// shutDown closes the agent, and then the database once the host's background work has ended. If a handler has never
+// returned, that work may be waiting for its lock, and the handler may yet use the database, which therefore stays open.
+// The log has all that the database lacks, as after a crash.
 func (h *Host) shutDown(working *sync.WaitGroup, log *slog.Logger) error {
 	err := h.agent.Close()
-	closeDB := func() error {
-		working.Wait()
-		return h.db.Close()
+	if h.db.HasOpenMachines() {
+		log.Error("a handler is stuck, so the database stays open until the process ends")
+		return err
 	}
-	if !h.db.HasOpenMachines() {
-		return errors.Join(err, closeDB())
-	}
-	log.Error("a handler is stuck, so the database is closed only when that returns")
-	go closeDB() //nolint:errcheck // A failure is in Err.
-	return err
+	working.Wait()
+	return errors.Join(err, h.db.Close())
 }
 
 // scrub runs the database's scrub, and sends a query to each replica whose rows it finds wrong. The query fails, which
