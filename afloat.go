@@ -116,6 +116,8 @@ type Request struct {
 	// round trip to the first write after an idle second. Set it for commands that set or check a deadline. See
 	// journal/design/replicated-time.md.
 	Timed bool
+
+	unhindered bool
 }
 
 // RequestID makes a write take effect once, however often it is sent. A [Session] fills it in, so only the author of

@@ -26,3 +26,8 @@ func (h *Host) FirstUsed(ctx context.Context, first, last GroupID) (GroupID, err
 func (h *Host) HasLeft(ctx context.Context, id GroupID) (bool, error) {
 	return ask(ctx, h.loopOf(id), func(s *replica.Shard) (bool, error) { return s.WasRemoved(id), nil })
 }
+
+// HasSeenDissolved reports whether this host held a replica of a group when that was dissolved, or has heard so since.
+func (h *Host) HasSeenDissolved(ctx context.Context, id GroupID) (bool, error) {
+	return ask(ctx, h.loopOf(id), func(s *replica.Shard) (bool, error) { return s.WasDissolved(id), nil })
+}

@@ -35,6 +35,9 @@ type Announcement struct {
 	// Unlisted has those groups, any in which the host is about to vote, and any that it has lost with a store. A
 	// host of version 0.0.6 names only the lowest 64.
 	Unlisted []afloat.GroupID `json:"unlisted,omitempty"`
+	// Fencing is the last order to fence the fleet, or to lift its fence, that the host knows of. A host of version 0.1.0
+	// drops it.
+	Fencing Fencing `json:"fencing,omitzero"`
 }
 
 // announceGap is how often a host checks that what it has gossiped about its addresses and groups is current, unless
@@ -52,7 +55,8 @@ func (d *Directory) withAnnouncementsOf(other *Directory) *Directory {
 		i, isMember := slices.BinarySearchFunc(d.Hosts, Host{ID: id}, byID)
 		at, isPlaced := other.Host(id)
 		known := d.Announced[id]
-		if isNews := said.Stamp > known.Stamp || said.Stamp == known.Stamp && said.Zone != "" && known.Zone == ""; !isMember || !isPlaced || !isNews {
+		wasDropped := said.Zone != "" && known.Zone == "" || known.Fencing.or(said.Fencing) != known.Fencing
+		if isNews := said.Stamp > known.Stamp || said.Stamp == known.Stamp && wasDropped; !isMember || !isPlaced || !isNews {
 			continue
 		}
 		if merged == d {
@@ -146,7 +150,7 @@ func (a *Agent) renewAnnouncement() ([]Host, error) {
 		return nil, nil //nolint:nilerr // the host is stopping
 	}
 	last, self := dir.Announced[listed.ID], a.relocated(listed)
-	said := Announcement{Stamp: last.Stamp, From: cmp.Or(last.From, listed), HoldsUnlisted: a.holdsUnlisted(dir, &st)}
+	said := Announcement{Stamp: last.Stamp, From: cmp.Or(last.From, listed), HoldsUnlisted: a.holdsUnlisted(dir, &st), Fencing: dir.fencing().or(a.ordered)}
 	if last.Zone != "" || self.Zone != said.From.Zone || self.Zone != listed.Zone {
 		said.Zone = self.Zone
 	}
@@ -154,7 +158,7 @@ func (a *Agent) renewAnnouncement() ([]Host, error) {
 		return nil, nil //nolint:nilerr // likewise
 	}
 	said.HoldsUnlisted = said.HoldsUnlisted || slices.ContainsFunc(said.Unlisted, a.expected.has)
-	if said.HoldsUnlisted == last.HoldsUnlisted && slices.Equal(said.Unlisted, last.Unlisted) && self == listed && said.Zone == last.Zone {
+	if said.HoldsUnlisted == last.HoldsUnlisted && slices.Equal(said.Unlisted, last.Unlisted) && self == listed && said.Zone == last.Zone && said.Fencing == last.Fencing {
 		return nil, nil
 	}
 	if self != listed {

@@ -80,7 +80,7 @@ type archiver struct {
 // retries after every fault, and deletes what has expired. It delays writes only for a few milliseconds at each cut.
 //
 // It fails only if the store cannot be used at the start, holds another cluster's archive, or is fenced
-// ([timeline.ErrFenced]).
+// ([timeline.ErrFenced]). In the last case it first fences the fleet, as [Client.Fence] does.
 func (c *Client) Archive(ctx context.Context, store timeline.Store, o ArchiveOptions) error {
 	if o.Every, o.Keep = cmp.Or(o.Every, DefaultCutEvery), cmp.Or(o.Keep, DefaultArchiveKeep); o.Every < 0 || o.Every > time.Minute || o.Keep < 0 {
 		return fmt.Errorf("%w: cuts must be at most a minute apart, and be kept for some time", ErrRefused)
@@ -187,9 +187,28 @@ func (a *archiver) catchUp(ctx context.Context) error {
 		a.inDoubt = false
 	}
 	if last := a.last.Load(); last != nil && last.Fence {
-		return fmt.Errorf("%s: %w. If this fleet still serves clients, stop it", a.store, timeline.ErrFenced)
+		return a.fenceFleet(ctx, last)
 	}
 	return nil
+}
+
+// fenceFleet stops the fleet from serving, since a standby has taken its place. It waits for as long as too few hosts
+// answer, since they would otherwise serve when they return.
+func (a *archiver) fenceFleet(ctx context.Context, fence *timeline.Cut) error {
+	fenced := fmt.Errorf("%s: %w", a.store, timeline.ErrFenced)
+	err := a.insist(ctx, forever, func() error {
+		if err := a.discover(ctx); err != nil {
+			return fmt.Errorf("the archive is fenced, and the fleet must be told: %w", err)
+		}
+		return nil
+	})
+	if id := a.clusterID(); err == nil && id != 0 && id != fence.ClusterID {
+		return fmt.Errorf("%w. It is of cluster %s, and this is cluster %s; %w", fenced, fence.ClusterID, id, errOtherArchive)
+	}
+	if err := a.orderFence(ctx, a.cluster, forever, promotionOrder(fence.ClusterID, fence.Time)); err != nil {
+		return fmt.Errorf("%w. This fleet was not fenced: %w", fenced, err)
+	}
+	return fmt.Errorf("%w. This fleet is now fenced too, and serves no client; if that was a mistake, run `afloat fence --undo`", fenced)
 }
 
 // cut makes one attempt to take and store the next consistent restore point of all groups.
@@ -209,7 +228,7 @@ func (a *archiver) cut(ctx context.Context) error {
 	if dir, err = a.directoryFor(ctx, last); err != nil { // Read after the pause, so that it lists every group that any state can refer to.
 		return err
 	}
-	copies, behind, err := at.planCopies(dir, last)
+	copies, behind, err := at.planCopies(dir, last, a.unseenGroups(ctx, at, dir, last))
 	if err != nil && at.late {
 		a.pauseLimit = min(2*a.pauseLimit, mostPauseLimit)
 	} else if at.took < a.pauseLimit/8 {
@@ -284,25 +303,16 @@ func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Direc
 }
 
 // planCopies returns a logCopy for each group in the fleet directory and each group that the application created
-// itself, ordered by id. If the only failure is that some groups of the last cut have no quorum, it returns them in
-// behind, together with the other groups' copies and the error.
-func (at *instant) planCopies(dir *Directory, last *timeline.Cut) (copies []*logCopy, behind []afloat.GroupID, lack error) {
-	var groups []afloat.GroupID
+// itself, ordered by id. groups has those of the latter that no paused host holds. If the only failure is that some
+// groups of the last cut have no quorum, it returns them in behind, together with the other groups' copies and the
+// error.
+func (at *instant) planCopies(dir *Directory, last *timeline.Cut, groups []afloat.GroupID) (copies []*logCopy, behind []afloat.GroupID, lack error) {
 	for _, p := range dir.Groups {
 		groups = append(groups, p.Group)
 	}
 	for group := range at.ends {
 		if dir.lacks(group) {
 			groups = append(groups, group)
-		}
-	}
-	// A group that the fleet directory does not list is known only to its own hosts. So it counts as dissolved only if
-	// no absent host may hold such a group.
-	for _, id := range sortedKeys(at.absent) {
-		for i := len(dir.Groups); i < len(last.Groups) && dir.Announced[id].HoldsUnlisted; i++ {
-			if dir.lacks(last.Groups[i].Group) {
-				groups = append(groups, last.Groups[i].Group)
-			}
 		}
 	}
 	slices.Sort(groups)

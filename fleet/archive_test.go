@@ -86,6 +86,10 @@ func (f *testFleet) backupAt(local *timeline.Copy, store timeline.Store, cut *ti
 	f.must(local.Update(f.ctx, store, nil, cut))
 	saved, err := local.Backup(f.ctx, replay.Kinds(f.config(0, "v2").Kinds...))
 	f.must(err)
+	return saved, f.countsIn(saved)
+}
+
+func (f *testFleet) countsIn(saved *archive.Backup) (counts []uint64) {
 	for _, g := range saved.Groups {
 		file, err := saved.OpenGroup(g.Group)
 		f.must(err)
@@ -93,7 +97,7 @@ func (f *testFleet) backupAt(local *timeline.Copy, store timeline.Store, cut *ti
 		f.must(errors.Join(err, file.Close()))
 		counts = append(counts, binary.BigEndian.Uint64(state[len(state)-8:]))
 	}
-	return saved, counts
+	return counts
 }
 
 // passToken writes to the first groups in turn, each after the answer of the one before. So at any instant their counts fall by one at one place at most.
@@ -289,6 +293,16 @@ func TestNoCutIsTakenWithoutAQuorumOrFromReplicasOnProbation(t *testing.T) {
 	})
 }
 
+type watchedCounter struct {
+	counter
+	onSnapshot func(afloat.Point)
+}
+
+func (c *watchedCounter) Snapshot(at afloat.Point) func(io.Writer) error {
+	c.onSnapshot(at)
+	return c.counter.Snapshot(at)
+}
+
 func TestAGroupWithoutAQuorumIsNamedAndTheOthersLogIsStillCopied(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
@@ -316,9 +330,22 @@ func TestAGroupWithoutAQuorumIsNamedAndTheOthersLogIsStillCopied(t *testing.T) {
 		following, want := live.newCopy(), []uint64{1, 2, 3}
 		live.backupAt(following, store, inStep)
 		want[kept.Group-1]++
-		uneven.Behind = nil
+		uneven.AcceptBehind()
+		var toldBehind []afloat.GroupID
+		live.amend = func(kind *afloat.Kind) {
+			kind.New = func(group afloat.GroupID) afloat.StateMachine {
+				return &watchedCounter{onSnapshot: func(at afloat.Point) {
+					if at.Behind && at.Recovering {
+						toldBehind = append(toldBehind, group)
+					}
+				}}
+			}
+		}
 		if _, counts := live.backupAt(live.newCopy(), store, &uneven); !slices.Equal(counts, want) {
 			t.Errorf("%s has %v, want %v", &uneven, counts, want)
+		}
+		if live.amend = nil; !slices.Equal(toldBehind, []afloat.GroupID{lost.Group}) {
+			t.Errorf("group %d is behind, and the state machines of %v were told so", lost.Group, toldBehind)
 		}
 
 		live.must(live.start(lost.Hosts[0], "v2"))
@@ -345,10 +372,10 @@ func TestAnArchiveIsPrunedByAgeAndAFenceEndsIt(t *testing.T) {
 			_, err := timeline.ReadCut(live.ctx, store, first.Number)
 			return errors.Is(err, timeline.ErrDamaged)
 		})
+		stopWriting()
 		live.must(timeline.Fence(live.ctx, store, first))
 		last, err := timeline.Newest(live.ctx, store, first)
 		live.must(err)
-		stopWriting()
 		live.mustFail(live.Archive(live.ctx, store, ArchiveOptions{}), timeline.ErrFenced)
 		_ = a.stop() // It may not have met the fence yet.
 		summary, err := timeline.Check(live.ctx, store, nil)

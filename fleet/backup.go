@@ -103,6 +103,8 @@ type backupRun struct {
 	// of its consistent snapshot across groups, or 0 for a type without [Cuts].
 	survey *survey
 	cuts   map[string]uint64
+	// passed has the groups that passed their kinds' cuts at the backup's moment, with those kinds.
+	passed map[afloat.GroupID]string
 	// differing has the groups whose replicas are known to differ, from survey.diverged.
 	differing map[afloat.GroupID][]afloat.HostID
 	// versioned has the types of state machine that have a [Version] counter, which reveals data moving between groups.
@@ -121,15 +123,12 @@ type backupRun struct {
 // saveAll saves groups, and rereads the fleet directory, until it reads a directory whose groups are all saved already.
 // So no saved state can refer to a group that the backup lacks.
 func (b *backupRun) saveAll(ctx context.Context) (archive.Manifest, error) {
+	if err := b.fixMoment(ctx); err != nil {
+		return archive.Manifest{}, err
+	}
 	for {
-		if _, err := b.Directory(ctx); err != nil {
-			return archive.Manifest{}, err
-		}
-		s, err := b.surveyUnforked(ctx)
-		if err != nil {
-			return archive.Manifest{}, err
-		}
-		b.survey, b.differing = s, s.diverged()
+		s := b.survey
+		b.differing = s.diverged()
 		unsaved := slices.DeleteFunc(s.groupsToSave(), func(p Placement) bool { return b.saved[p.Group].Group != 0 })
 		if len(unsaved) == 0 {
 			return b.manifest()
@@ -146,7 +145,26 @@ func (b *backupRun) saveAll(ctx context.Context) (archive.Manifest, error) {
 		if err := byFirstHost(ctx, s.groupsToSave(), backupsAtOnce, backupsAtOnce, b.forgetIfChanged); err != nil {
 			return archive.Manifest{}, err
 		}
+		if err := b.surveyAgain(ctx); err != nil {
+			return archive.Manifest{}, err
+		}
 	}
+}
+
+// surveyAgain reads the current directory, and replaces b.survey. It fails if some host has announced a group of the
+// application's own that no host reports, since the backup would lack it.
+func (b *backupRun) surveyAgain(ctx context.Context) error {
+	if _, err := b.Directory(ctx); err != nil {
+		return err
+	}
+	return b.insist(ctx, b.patience, func() error {
+		s, err := b.surveyUnforked(ctx)
+		if err != nil {
+			return final(err)
+		}
+		b.survey = s
+		return b.checkAnnounced(ctx)
+	})
 }
 
 // surveyUnforked surveys the fleet, and fails if two separate sets of voters keep running some group. Both sets would
@@ -291,10 +309,14 @@ func (b *backupRun) save(ctx context.Context, p Placement) error {
 		return err
 	}
 	p.Hosts = b.survey.oldBuildFirst(p)
+	req := backupRequest{Group: p.Group, Cut: b.cuts[kind]}
+	if b.passed[p.Group] == "" { // With the kind, the host first has the group pass the cut.
+		req.Kind = kind
+	}
 	err = b.fromAny(ctx, p, func(id afloat.HostID) error {
 		return b.keep(p.Group, func(w io.Writer) (_ afloat.GroupBackup, err error) {
 			saved.Host = id
-			saved.GroupBackup, err = b.fetch(ctx, id, backupRequest{Group: p.Group, Kind: kind, Cut: b.cuts[kind]}, w)
+			saved.GroupBackup, err = b.fetch(ctx, id, req, w)
 			return saved.GroupBackup, err
 		})
 	})

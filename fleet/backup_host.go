@@ -15,6 +15,9 @@ import (
 // Cuts lets a backup capture all groups of a kind at one consistent cut, which is needed if they exchange messages.
 // Package kit implements it. The kind must also set [afloat.Kind.SnapshotAtCut]. Each method may be called on any
 // host, and more than once.
+//
+// To make the cut one moment for clients too, a backup holds all other writes while it calls Begin on the leader of the
+// kind's first group, and Pass on each group's leader. Their own writes pass if they are made with the given context.
 type Cuts interface {
 	// Begin returns the number of a new consistent snapshot across groups (a cut), which no group has reached before
 	// the call. It is not 0.
@@ -40,6 +43,8 @@ type backupRequest struct {
 	// is.
 	Versioned bool   `json:"versioned,omitzero"`
 	Version   uint64 `json:"version,omitzero"`
+	// Dissolved is set in a reply. It says that the host has seen the group's end.
+	Dissolved bool `json:"dissolved,omitzero"`
 	// Age is how long ago the backup that has just succeeded began. It is a duration and not a time, since the
 	// operator's clock may differ from the host's.
 	Age time.Duration `json:"age_ns,omitzero"`
@@ -60,13 +65,21 @@ const backupNote = "backup"
 func (a *Agent) mountBackups() {
 	a.Mount("POST /v1/backup/group", OperatorsOnly, http.HandlerFunc(a.serveGroupBackup))
 	a.Mount("POST /v1/backup/traffic", OperatorsOnly, answering(a.serveTraffic))
-	for path, act := range map[string]func(context.Context, *backupRequest) error{"cut": a.beginCut, "release": a.releaseCut, "version": a.readVersion, "done": a.noteBackup} {
+	mountBackupSteps(a, map[string]func(context.Context, *backupRequest) error{
+		"cut": a.beginCut, "release": a.releaseCut, "version": a.readVersion, "wake": a.wakeGroup, "dissolved": a.readDissolved, "done": a.noteBackup,
+	})
+	mountBackupSteps(a, map[string]func(context.Context, *momentRequest) error{"hold": a.holdWrites, "pass": a.passCuts})
+}
+
+// mountBackupSteps mounts endpoints whose reply is their request, as the step has changed it.
+func mountBackupSteps[Request backupRequest | momentRequest](a *Agent, steps map[string]func(context.Context, *Request) error) {
+	for path, act := range steps {
 		a.Mount("POST /v1/backup/"+path, OperatorsOnly, answering(func(r *http.Request) (any, error) {
-			req := new(backupRequest)
+			req := new(Request)
 			if err := readBody(r, maxOrderBytes, req); err != nil {
 				return nil, err
 			}
-			return req, act(r.Context(), req)
+			return req, act(afloat.Unhindered(r.Context()), req)
 		}))
 	}
 }

@@ -32,6 +32,7 @@ type restoreOrder struct {
 }
 
 func (a *Agent) mountRestores() {
+	a.Mount("POST /v1/fence", OperatorsOnly, answering(a.serveFence))
 	a.Mount("POST /v1/restore/directory", OperatorsOnly, answering(func(r *http.Request) (any, error) {
 		var o restoreOrder
 		if err := readBody(r, afloat.MaxCommandBytes, &o); err != nil {

@@ -14,8 +14,9 @@ import (
 // Every message that was sent before the cut has either arrived in the backup, or is delivered after the restore. No
 // message that was sent after the cut has arrived. So a restore neither creates nor loses money.
 type cuts struct {
-	// client is nil until the host has started.
+	// client and host are nil until the host has started.
 	client atomic.Pointer[Client]
+	host   atomic.Pointer[afloat.Host]
 }
 
 // Begin starts a consistent cut. Group 1 assigns its number and is the first to capture its state, so no group's
@@ -48,5 +49,10 @@ func (c *cuts) write(ctx context.Context, group afloat.GroupID, entry func(route
 		return nil, err
 	}
 	// Frees is set because these entries add no data, and a fleet whose disks are full needs its backups too.
-	return client.groups.Write(ctx, group, afloat.Request{Command: entry(slots, cut), Timed: cut == 0, Frees: true})
+	req := afloat.Request{Command: entry(slots, cut), Timed: cut == 0, Frees: true}
+	if h := c.host.Load(); h != nil && h.Group(group).Leader() == h.ID() { // A backup's hold lets no forwarded write pass.
+		res, err := h.Group(group).Do(ctx, req)
+		return res.Data, err
+	}
+	return client.groups.Write(ctx, group, req)
 }

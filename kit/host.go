@@ -112,6 +112,7 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	groups := route.ServeClients(agent, s.admit, gate.permit)
 	gate.groups.Store(groups)
 	h := &Host{agent: agent, db: db, client: &Client{groups: groups, admin: agent.Client()}, done: make(chan struct{})}
+	ownCuts.host.Store(agent.Host())
 	ownCuts.client.Store(h.client)
 	h.mountSwitches(s)
 	h.mountNews(news)

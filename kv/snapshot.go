@@ -26,7 +26,10 @@ func (m *machine) Snapshot(at afloat.Point) func(io.Writer) error {
 	defer m.mu.Unlock()
 	contents, end := m.table.freeze(), []byte{0}
 	moves := m.encodedMoves()
-	if at.Recovering && m.mover != nil {
+	switch {
+	case at.Behind && at.Level >= LevelMove: // A restore has no fleet yet that could tell whether slots have moved.
+		moves = move.Doubt(moves, 0)
+	case at.Recovering && m.mover != nil:
 		moves = m.mover.doubt(moves)
 	}
 	if moves != nil {

@@ -50,6 +50,9 @@ func Program(path string, stderr io.Writer) timeline.Applier {
 					r, err := p.ask(request{Apply: &jobs[i]})
 					if err == nil && r.Applied == nil {
 						err = fmt.Errorf("%s cannot apply an archive's log", path)
+					} else if err == nil && jobs[i].Behind && !r.Behind {
+						err = fmt.Errorf("%s is built with Afloat 0.1.0, which would lose the slots that were moving to a group that is behind; "+
+							"build it with a later version, and pass --any-program", path)
 					}
 					if err != nil {
 						return fmt.Errorf("apply the log of group %d: %w", jobs[i].Saved.Group, err)
@@ -118,7 +121,7 @@ func (s *server) apply(job *timeline.Job) (saved afloat.GroupBackup, err error) 
 		return saved, err
 	}
 	saved.Index, saved.Level = m.Applied(), m.Level()
-	saved.Bytes, saved.SHA256, err = captureFile(m, job.Out)
+	saved.Bytes, saved.SHA256, err = captureFile(m, job.Out, job.Behind)
 	return saved, err
 }
 
@@ -136,13 +139,18 @@ func restoreFile(m *machine.Machine, saved afloat.GroupBackup, path string) erro
 	return m.Restore(new(headerOf(saved)), io.NewSectionReader(f, 0, saved.Bytes))
 }
 
-func captureFile(m *machine.Machine, path string) (size int64, sum string, err error) {
+func captureFile(m *machine.Machine, path string, behind bool) (size int64, sum string, err error) {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return 0, "", err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	write, err := m.Capture(false)
+	var write func(io.Writer) error
+	if behind {
+		write, err = m.CaptureBehind()
+	} else {
+		write, err = m.Capture(false)
+	}
 	if err != nil {
 		return 0, "", err
 	}

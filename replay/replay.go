@@ -50,6 +50,8 @@ type reply struct {
 	Steps []string       `json:"steps,omitempty"`
 
 	Applied *afloat.GroupBackup `json:"applied,omitempty"`
+	// Behind confirms that of the job, which a program of version 0.1.0 ignores.
+	Behind bool `json:"behind,omitempty"`
 }
 
 // outcome is what a build has computed from a group's snapshot, and its log up to some entry.

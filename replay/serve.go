@@ -38,7 +38,7 @@ func Serve(kinds []statemachine.Kind, in io.Reader, out io.Writer) error {
 		var r reply
 		switch {
 		case req.Apply != nil:
-			r.Applied = new(afloat.GroupBackup)
+			r.Applied, r.Behind = new(afloat.GroupBackup), req.Apply.Behind
 			*r.Applied, err = s.apply(req.Apply)
 		case req.Backup != "":
 			r.Groups, err = s.open(req.Backup)

@@ -84,7 +84,8 @@ func cutFlags(cmd *cobra.Command) func(context.Context, timeline.Store) (*timeli
 		cut, err := timeline.ReadCut(ctx, store, *number)
 		if err == nil && *inconsistent && len(cut.Behind) > 0 {
 			cmd.Printf("The groups %v are behind the others, by up to the time since cut %d. What went between them meanwhile may be there at only one end.\n", cut.Behind, cut.LastInStep)
-			cut.Behind = nil
+			cmd.Println("They are restored as after a forced recovery, so `afloat status` may then ask for `afloat group reopen`.")
+			cut.AcceptBehind()
 		}
 		return cut, err
 	}

@@ -134,7 +134,7 @@ cannot run those is restarted on the release that the fleet was committed to.
 
 The result is a new cluster, which the live one refuses, so a drill does no harm.
 No client is served until every group is whole. Hosts that hold data are refused.
-If this is cut off, run it again.
+If this is cut off, run it again. Unless it is a drill, pass --fence-old.
 
 An archive's cut is first brought into the folder for temporary files, where
 --program applies its log. That takes room for all data, in the clear.`,
@@ -144,6 +144,9 @@ An archive's cut is first brought into the folder for temporary files, where
 	open := restoreFlags(cmd)
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the backup and the hosts' folders, and change nothing")
+	// --fence-old keeps the old hosts from acknowledging writes that the new cluster never gets. It is off by default
+	// because a drill is the same command, and must never stop the live fleet. See journal/design/fencing-a-fleet.md.
+	fenceOld := cmd.Flags().Bool("fence-old", false, "this is no drill: stop the fleet that the backup is of from serving, if its hosts answer")
 	return operate(cmd, func(ctx context.Context, op operator) error {
 		saved, remove, err := open(ctx)
 		defer remove()
@@ -151,6 +154,9 @@ An archive's cut is first brought into the folder for temporary files, where
 			return err
 		}
 		plan, err := op.PlanRestore(ctx, saved)
+		if err == nil && plan.Done && *fenceOld && !*dryRun {
+			fmt.Fprintln(op.out, op.fenceFormer(ctx, saved, time.Time{}))
+		}
 		if err != nil || plan.Done {
 			return op.conclude(err, "This cluster was restored from %s already. Nothing was changed, and its later writes stand.", saved.Path)
 		}
@@ -161,6 +167,9 @@ An archive's cut is first brought into the folder for temporary files, where
 			program, _ := plan.Directory.Commit.Goal.Program()
 			fmt.Fprintf(op.out, "The fleet was committed to %s, so %d of these hosts will first restart on that.\n", program, len(plan.Restarts))
 		}
+		if *fenceOld {
+			fmt.Fprintf(op.out, "Cluster %s will be fenced, and then serves no client.\n", saved.ClusterID)
+		}
 		if *dryRun {
 			return nil
 		}
@@ -169,7 +178,15 @@ An archive's cut is first brought into the folder for temporary files, where
 				return err
 			}
 		}
-		return op.conclude(op.Restore(ctx, saved, op.printCopying("restored")), "The fleet is restored, as a new cluster, and every group serves.")
+		if err := op.Restore(ctx, saved, op.printCopying("restored")); err != nil {
+			return err
+		}
+		if *fenceOld {
+			fmt.Fprintln(op.out, op.fenceFormer(ctx, saved, time.Time{}))
+		} else {
+			fmt.Fprintln(op.out, "The old fleet was left alone, as for a drill.", adviseFence(saved))
+		}
+		return op.conclude(nil, "The fleet is restored, as a new cluster, and every group serves.")
 	})
 }
 

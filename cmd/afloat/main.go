@@ -59,7 +59,8 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 	section("Try it", demoCommand(), localCommand())
 	section("Run a host", hostCommand(), startsDoors(superviseCommand()), doorCommand(), certsCommand(), storeCommand())
 	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), switchCommand(), repairCommand(), rebalanceCommand(), growCommand(),
-		fleetBackupCommand(), archiveCommand(), restoreCommand(), standbyCommand(), promoteCommand(), storageCommand(), groupCommand(), replayCommand(), serveReplayCommand())
+		fleetBackupCommand(), archiveCommand(), restoreCommand(), standbyCommand(), promoteCommand(), fenceCommand(),
+		storageCommand(), groupCommand(), replayCommand(), serveReplayCommand())
 	section("Measure", benchCommand())
 	root.AddCommand(versionCommand())
 	eachCommand(root, func(cmd *cobra.Command) { readInDecimal(cmd.Flags()) })

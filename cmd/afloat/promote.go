@@ -33,8 +33,8 @@ add to it, and restore the cut. The result is a new cluster.
 If the archive is damaged or out of reach, it names the cut that the folder has.
 Take that with --cut, or with --no-fence.
 
-It does not stop the old fleet: keep your clients away from that. If this is cut
-off, run it again. For a drill, use ` + "`afloat restore`" + `, which fences nothing.`,
+The old fleet then stops serving, once this or its archiver reaches it. If this is
+cut off, run it again. For a drill, use ` + "`afloat restore`" + `, which fences nothing.`,
 		Example: "  afloat promote --cluster standby.json --from s3://archives/pay --key archive.key --dir /var/lib/afloat-standby",
 	}
 	var p promotion
@@ -99,14 +99,16 @@ func (p *promotion) run(ctx context.Context) error {
 	}
 	outcome := "The standby is promoted, as a new cluster, and every group serves. Point your clients at it, and archive it to a new place."
 	if p.noFence {
-		outcome += "\nThe archive is NOT fenced, so the old fleet can still add to it. Stop that fleet and its archiver. Once the archive answers, run this without --no-fence: that only fences it."
+		outcome += "\nThe archive is NOT fenced, so the old fleet can still add to it. Once the archive answers, run this without --no-fence: that only fences it.\n" + adviseFence(saved)
 	} else if saved, err = p.fence(ctx); err != nil {
-		return fmt.Errorf("%w\nNo host was changed", err)
+		return fmt.Errorf("%w\nNone of the standby's hosts was changed", err)
+	} else if fence, err := timeline.End(ctx, p.store, p.local.Cut); err == nil && fence.Fence {
+		outcome += "\n" + p.fenceFormer(ctx, saved, fence.Time)
 	}
 	if err := p.folder.MarkPromoted(); err != nil {
 		return err
 	}
-	return p.conclude(p.Restore(ctx, saved, p.printCopying("restored")), outcome)
+	return p.conclude(p.Restore(ctx, saved, p.printCopying("restored")), "%s", outcome)
 }
 
 // prepare builds a backup from the chosen restore point, checks that the hosts would accept it, and asks the operator
@@ -133,7 +135,7 @@ func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	cut, question := p.local.Cut, "End the archive for good, and promote the standby?"
+	cut, question := p.local.Cut, "End the archive for good, stop the old fleet from serving, and promote the standby?"
 	fmt.Fprintf(p.out, "The standby of cluster %q (%s) has %s. It goes into these folders.\n", cut.Cluster, cut.ClusterID, withAge(cut))
 	if p.printStores(plan.Hosts); p.yes {
 		return saved, nil

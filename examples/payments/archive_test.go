@@ -99,6 +99,9 @@ func TestAStandbyFollowsThePageAndTheMoneyAddsUp(t *testing.T) {
 	if err := archiver.Wait(); err == nil || !strings.Contains(archiverSaid.String(), "was promoted") {
 		t.Errorf("the old fleet's archiver has ended with %v:\n%s", err, archiverSaid)
 	}
+	tool.fails("the fleet is fenced", "status")
+	tool.succeeds("Wrote", "backup", "--to", live.dir+"/after-the-fence")
+	tool.succeeds("serves again", "fence", "--undo")
 	if err := following.Wait(); err != nil {
 		t.Errorf("the standby has ended with %v:\n%s", err, standbySaid)
 	}

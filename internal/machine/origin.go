@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
@@ -24,6 +25,17 @@ func (m *Machine) WriteOrigin(w io.Writer) error {
 		return err
 	}
 	return write(w)
+}
+
+// CaptureBehind is Capture for a full snapshot with which a group is restored behind the other groups.
+func (m *Machine) CaptureBehind() (write func(io.Writer) error, fault error) {
+	at := m.point()
+	at.Recovering, at.Behind = true, true
+	writeRest, fault := captureBy("Snapshot", func() func(io.Writer) error { return m.sm.Snapshot(at) })
+	if fault != nil {
+		return nil, fault
+	}
+	return withHead(field.AppendBytes(nil, m.sessions.appendTo(nil)), writeRest), nil
 }
 
 // PrepareBootstrap readies a new machine for WriteOrigin, after which it may only be closed. The group's first snapshot

@@ -39,6 +39,9 @@ type admission struct {
 // admit adds a proposal to the queue of held writes, or refuses it at once with ErrBusy.
 func (r *replica) admit(p *Proposal) {
 	p.group, p.gate, p.bytes = r.group, r.shard.config.Gate, p.Bytes()
+	if r.hinders(p) {
+		return
+	}
 	p.class = r.shard.classOf(p.bytes)
 	f := r.flow(p.class)
 	if f.refuses() && !(p.insists() && r.hasRoom(p.class)) {

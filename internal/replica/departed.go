@@ -26,6 +26,12 @@ func (s *Shard) WasRemoved(group backend.GroupID) bool {
 	return removed
 }
 
+// WasDissolved reports whether this host has the tombstone of a group that was dissolved.
+func (s *Shard) WasDissolved(group backend.GroupID) bool {
+	grave, _ := s.tombstones.Get(group)
+	return grave.Index == backend.Dissolved
+}
+
 func (s *Shard) logClose(group backend.GroupID, err error) {
 	if err != nil {
 		s.config.Logger.Error("the state machine could not be closed", "group", group, "err", err, "stack", string(machine.StackOf(err)))

@@ -16,6 +16,8 @@ type Gate struct {
 	mu    sync.Mutex
 	held  []heldAnswer
 	ended error
+	// refusal is nil unless the host refuses requests: see hold.go.
+	refusal atomic.Pointer[standingRefusal]
 	// failedWrites counts the writes that the host has admitted, and then failed through no fault of the caller. A
 	// forwarded write counts at its leader too, since a rollout judges a host by this number.
 	failedWrites atomic.Uint64

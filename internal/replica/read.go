@@ -11,6 +11,8 @@ import (
 
 // Read is a query that has not been answered yet.
 type Read struct {
+	// Unhindered lets the read pass a standing refusal: see hold.go.
+	Unhindered bool
 	// Context is given to the state machine. Nil means one that never ends.
 	Context context.Context //nolint:containedctx // the read crosses goroutines
 	Group   backend.GroupID
@@ -38,6 +40,9 @@ type waitingRead struct {
 // Read admits a query, or refuses it. Either way, q.Done is eventually called with the outcome.
 func (s *Shard) Read(q Read) {
 	r, err := s.find(q.Group)
+	if err == nil && !q.Unhindered {
+		err = s.config.Gate.refusalOf(q.Group)
+	}
 	switch {
 	case err != nil:
 	case q.Stale && r.node.Standing() == backend.Stale:

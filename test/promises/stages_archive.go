@@ -134,10 +134,11 @@ func (r *run) promote(archiver, standby *operation, reading string) {
 	for _, h := range r.hosts {
 		up(h)
 	}
-	r.heal()
-	archiver.reach("was promoted")
+	archiver.reach("fenced too")
 	archiver.interrupt()
-	r.expect(pPromotion, strings.Contains(archiver.out.String(), "was promoted"), "the old fleet's archiver has not met the fence: %s", tail(archiver.out.String()))
+	r.expect(pPromotion, strings.Contains(archiver.out.String(), "fenced too"), "the old fleet's archiver has not met the fence, and fenced its fleet: %s", tail(archiver.out.String()))
+	r.insist(pPromotion, "fence --undo") // The old fleet's own record is still to be checked.
+	r.heal()
 }
 
 // checkCut judges a fleet that was restored from a cut. No payer may have spent more than it had asked to by the cut's instant.

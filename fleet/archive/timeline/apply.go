@@ -26,6 +26,8 @@ type Job struct {
 	// Programs, unless it is empty, lists the only programs that may run the job: those that served while its log was
 	// written.
 	Programs []string `json:"programs,omitempty"`
+	// Behind means that the group is restored behind the others, and its state machine must be told so.
+	Behind bool `json:"behind,omitempty"`
 	// Refusal, unless it is nil, says why no program may run the job. An [Applier] must then fail with it.
 	Refusal error `json:"-"`
 }
@@ -121,7 +123,7 @@ func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) boo
 	for _, group := range slices.Sorted(maps.Keys(c.Groups)) {
 		if f := c.Groups[group]; chosen(f) {
 			outs = append(outs, c.newName())
-			job := Job{Files: c.withPaths(f), Out: c.path(outs[len(outs)-1])}
+			job := Job{Files: c.withPaths(f), Out: c.path(outs[len(outs)-1]), Behind: slices.Contains(c.Cut.acceptedBehind, group)}
 			job.Programs, job.Refusal = c.programsFor(f)
 			jobs = append(jobs, job)
 		}
@@ -151,7 +153,8 @@ func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) boo
 // restored. The backup is valid until the copy is changed or closed. Its id comes from that restore point, and does not
 // depend on the bytes that the state machines write.
 func (c *Copy) Backup(ctx context.Context, apply Applier) (*archive.Backup, error) {
-	if err := c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > 0 }); err != nil {
+	due := func(f *Files) bool { return f.LogBytes > 0 || slices.Contains(c.Cut.acceptedBehind, f.Saved.Group) }
+	if err := c.apply(ctx, apply, due); err != nil {
 		return nil, err
 	}
 	return c.Outline()

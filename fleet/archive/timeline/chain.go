@@ -46,13 +46,7 @@ func lastNumber(ctx context.Context, store Store, known *Cut) (uint64, error) {
 // Newest returns the last usable restore point (cut). known is nil, or a cut that the caller has read before. If the
 // archive no longer reaches as far as known, Newest reports it as damaged.
 func Newest(ctx context.Context, store Store, known *Cut) (*Cut, error) {
-	number, err := lastNumber(ctx, store, known)
-	if err != nil {
-		return nil, err
-	} else if number == 0 {
-		return nil, fmt.Errorf("%w in %s", ErrEmpty, store)
-	}
-	last, err := ReadCut(ctx, store, number)
+	last, err := End(ctx, store, known)
 	if err == nil {
 		last, err = last.orEarlier(ctx, store, last.Oldest)
 	}

@@ -77,7 +77,13 @@ type Cut struct {
 
 	// Hash is the SHA-256 of this record as it is stored, in hexadecimal.
 	Hash string `json:"-"`
+	// acceptedBehind has the groups that [Cut.AcceptBehind] has taken out of Behind.
+	acceptedBehind []afloat.GroupID
 }
+
+// AcceptBehind lets the cut be restored although some groups are behind the others. Those have lost their last entries,
+// as in a forced recovery, and their state machines are told so: see [afloat.Point.Behind].
+func (c *Cut) AcceptBehind() { c.acceptedBehind, c.Behind = c.Behind, nil }
 
 // Group records where one group's log ended at a restore point (cut).
 type Group struct {

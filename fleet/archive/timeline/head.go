@@ -88,6 +88,17 @@ func Head(ctx context.Context, store Store, known *Cut) (*Cut, error) {
 	return ReadCut(ctx, store, number)
 }
 
+// End is like [Last], but is quicker given a cut that the archive may still have. It fails if the archive is empty.
+func End(ctx context.Context, store Store, known *Cut) (*Cut, error) {
+	number, err := lastNumber(ctx, store, known)
+	if err != nil {
+		return nil, err
+	} else if number == 0 {
+		return nil, fmt.Errorf("%w in %s", ErrEmpty, store)
+	}
+	return ReadCut(ctx, store, number)
+}
+
 // Fence ends the archive to which known belongs, so that no archiver can add another cut (restore point). It is
 // idempotent, and works even if the last cut is damaged. Call [Newest] afterwards, to find any cut that was added
 // before the fence.
