@@ -1,0 +1,19 @@
+# A backup at one moment
+
+Decision: while a backup begins its cut, each leader puts new writes aside until its group has passed that cut.
+The code is in `fleet/backup_moment.go`, `hold.go` and `internal/replica/hold.go`. [The bug](../bugs/fleet/fleet-archive-7-a-backup-was-no-moment.md) says how it showed. Only the last option was built.
+
+The cut keeps messages consistent, but a client is a channel that carries no cut's number.
+
+| option | verdict |
+|---|---|
+| Pass all groups at once, without a hold | It only narrows the window. |
+| The archiver's pause, with the log up to it | A restore of a backup would need the application's program. |
+| The pause, with a capture at each replica's last entry | Every replica of every kind would hold a capture for the whole backup, and compact no log. |
+| Hold the hosts' answers | The cut's number is an answer too, and a follower that the backup cannot reach answers by itself. |
+| Let the groups' time decide | It changes what replicas compute, and trusts clocks. |
+| **Hold new writes at the leaders** | It changes no byte on the wire or on disk. A group waits only for its own pass. |
+
+A write that is in the backup reached its leader before the hold, which is before any group passed. So whatever was answered before that write was sent is in the backup too. That needs each group to have had one leader throughout, which the leader confirms by its term. Otherwise the backup begins another cut.
+
+A host of 0.1.0 cannot hold, so beside one the backup is taken as before.
