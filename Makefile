@@ -11,7 +11,7 @@ LAB_HOSTS := cmd/afloat-lab/hosts
 BUILD ?= $(shell git describe --always --dirty --abbrev=7 --exclude='*' 2>/dev/null)
 STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 
-.PHONY: build release demo test test-ci test-full test-kubernetes check format lint api vuln bench fuzz mutants known-failures promises clean
+.PHONY: build release demo test test-ci test-full test-kubernetes test-scripts check format lint api vuln bench fuzz mutants known-failures promises clean
 .PHONY: short-sweeps short-store short-others short-e2e short-interop rules tools-tests promises-tests
 .PHONY: ci-compile ci-sweeps ci-store ci-store-race ci-store-damage ci-kit ci-kv ci-examples ci-others-0 ci-others-1 ci-scenarios ci-scenarios-race
 .PHONY: ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-measuring-fleets ci-e2e-0 ci-e2e-1 ci-clients ci-heavy-clients ci-hashicorp ci-bench ci-interop
@@ -197,12 +197,22 @@ test-full: ## also the long tests, and those that need stock Redis clients, spin
 	test/spec/check.sh
 	.ci/install debootstrap:debootstrap skopeo:skopeo systemd-analyze:systemd
 	deploy/package/check.sh
-	$(MAKE) test-kubernetes
+	$(MAKE) test-kubernetes test-scripts
 
 # Debian has no kube-apiserver, so it comes from conda-forge, in a download of 130 MB.
-test-kubernetes: ## as root: deploy/kubernetes on a real control plane, in namespaces that reach nothing else
+.PHONY: control-plane
+control-plane:
 	.ci/install etcd:etcd-server ip:iproute2 unshare:util-linux
 	command -v kube-apiserver || [ -x bin/kubernetes/bin/kube-apiserver ] || micromamba create -y -q -p $(CURDIR)/bin/kubernetes -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34
+
+test-scripts: build control-plane ## as root: the scripts that have shown bugs, in test/scripts/bugs. ONLY picks some, such as upgrade or upgrade/2
+	.ci/install nft:nftables jq:jq curl:curl cc:gcc strace:strace redis-cli:redis-tools node:nodejs npm:npm /usr/lib/python3/dist-packages/redis:python3-redis
+	test/e2e/testdata/clients/install.sh
+	command -v weed || [ -x bin/seaweedfs/bin/weed ] || micromamba create -y -q -p $(CURDIR)/bin/seaweedfs -c conda-forge seaweedfs
+	PATH="$$PATH:$(CURDIR)/bin/seaweedfs/bin" AFLOAT_E2E_PROGRAMS=$(CURDIR)/bin \
+		$(TEST) -timeout 4h -tags bug_scripts -parallel $(AT_ONCE) -run '^TestBugScripts$$/$(value ONLY)' -v ./test/e2e
+
+test-kubernetes: control-plane ## as root: deploy/kubernetes on a real control plane, in namespaces that reach nothing else
 	PATH="$$PATH:$(CURDIR)/bin/kubernetes/bin" $(TEST) -tags kubernetes -exec 'unshare --net --pid --fork --kill-child --mount-proc' -run '^TestKubernetes' -v ./test/e2e
 
 check: format lint api vuln rules tools-tests promises-tests ## format, lint, import rules, links, API diff, known vulnerabilities
