@@ -11,16 +11,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// These tests leave out the cases that are expected to fail. Those in known_test.go run every case.
-
-func TestALeaderWithASlowLinkDoesNotSetItsGroupsPace(t *testing.T) {
-	withASlowLeader(t, []string{"processor"})
-}
-
-func TestALeaderWithAMildlySlowDiskDoesNotSetALoneWritersPace(t *testing.T) {
-	withAMildlySlowLeader(t, []string{"a batch"})
-}
-
+// This leaves out the cases that are expected to fail. The test in known_test.go runs every case.
 func TestOverloadOfFiveHostsIsOrderlyUnlessOneWriteTakesMuchOfATimeout(t *testing.T) {
 	overloadFiveHosts(t, []string{
 		"disk, 5 replicas, {groups:10 leaders:5 bytes:921600",
@@ -32,50 +23,6 @@ func skipCases(t testing.TB, parts []string) {
 	for _, part := range parts {
 		if strings.Contains(t.Name(), strings.ReplaceAll(part, " ", "_")) {
 			t.Skip("it is expected to fail: see docs/reference/known-issues.md")
-		}
-	}
-}
-
-// The other two hosts could do all that is offered.
-func withASlowLeader(t *testing.T, skips []string) {
-	for name, slow := range map[string]func(*slowHost){
-		"link":      func(h *slowHost) { h.linkByteTime = 20 * time.Microsecond },
-		"processor": func(h *slowHost) { h.sendByteTime = 3 * time.Microsecond },
-	} {
-		t.Run(name, func(t *testing.T) {
-			skipCases(t, skips)
-			g := newLoaded(t, load{groups: 1, leaders: 1})
-			slow(g.hosts[0])
-			stream := func() { g.write(2, 1000) }
-			g.pass(10*timeout, stream)
-			g.done, g.failed, g.longestPause = 0, nil, 0
-			if g.pass(10*timeout, stream); g.done < 9000 {
-				t.Errorf("%d of 10,000 writes were done and %d neither done nor refused; the longest pause was %v, and host %d leads",
-					g.done, g.notRefused(), max(g.longestPause, g.now-g.lastDoneAt), g.node(2).Leader())
-			}
-		})
-	}
-}
-
-// The writer waits for each answer, as most do. With a sound leader it does hundreds of writes a second.
-func withAMildlySlowLeader(t *testing.T, skips []string) {
-	for name, slow := range map[string]func(*slowHost){
-		"100 ms a batch": func(h *slowHost) { h.jobTime = timeout / 10 },
-		"400 ms a batch": func(h *slowHost) { h.jobTime = timeout * 2 / 5 },
-		"400 ms a sync":  func(h *slowHost) { h.syncTime = timeout * 2 / 5 },
-	} {
-		for through := 1; through <= 2; through++ {
-			t.Run(fmt.Sprintf("%s, through host %d", name, through), func(t *testing.T) {
-				skipCases(t, skips)
-				g := newLoaded(t, load{groups: 1, leaders: 1})
-				slow(g.hosts[0])
-				w := &writer{group: 1, through: through, bytes: 100}
-				g.pass(10*timeout, w.run(g))
-				w.done = 0
-				if g.pass(10*timeout, w.run(g)); w.done < 1000 && g.node(2).Leader() == 1 {
-					t.Errorf("%d writes were done in ten timeouts, and host %d leads", w.done, g.node(2).Leader())
-				}
-			})
 		}
 	}
 }

@@ -25,14 +25,17 @@ func TestTheLaterOfTwoRecoveriesThatKnowNothingOfEachOtherCounts(t *testing.T) {
 	}
 }
 
-// The leader removes itself, and dies when only the learner has that entry. By that log host 2 is a majority, and by its own it is not.
+// The leader removes itself, and dies when only the learner has the entry that demotes it. By that log host 2 is a majority, and by its own it is not.
 func TestSomeSurvivorCanRecoverAGroupWhoseLeaderDiedInAChangeOfMembers(t *testing.T) {
 	c := newTrio(t)
 	must(t, c.perform(t, 1, ChangeMembers(raft.Change{Demote: []backend.HostID{3}})))
 	c.pass(time.Second)
 	c.hold = func(m *raft.Message) bool { return m.To == 2 && len(m.Entries) > 0 }
 	c.start(1, ChangeMembers(raft.Change{Remove: []backend.HostID{1}}))
-	c.await(t, "the learner has the entry", func() bool { return len(c.replica(3).node.Members()) == 2 })
+	c.await(t, "the learner has the entry", func() bool {
+		leader, _ := c.replica(3).node.Members().Find(1)
+		return leader.Role == backend.Learner
+	})
 	c.cutOff(1)
 	c.pass(10 * time.Second)
 	if c.replica(2).node.Leader() != 0 {
