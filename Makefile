@@ -13,7 +13,7 @@ STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 
 .PHONY: build release demo test test-ci test-full test-kubernetes test-scripts check format lint api vuln bench fuzz mutants known-failures promises clean
 .PHONY: short-sweeps short-store short-others short-e2e short-interop rules tools-tests promises-tests
-.PHONY: ci-compile ci-sweeps ci-store ci-store-race ci-store-damage ci-kit ci-kv ci-examples ci-others-0 ci-others-1 ci-scenarios ci-scenarios-race
+.PHONY: ci-known-failures ci-compile ci-sweeps ci-store ci-store-race ci-store-damage ci-kit ci-kv ci-examples ci-others-0 ci-others-1 ci-scenarios ci-scenarios-race
 .PHONY: ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-measuring-fleets ci-e2e-0 ci-e2e-1 ci-clients ci-heavy-clients ci-hashicorp ci-bench ci-interop
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
@@ -80,7 +80,7 @@ short-interop:
 	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 -short ./...
 
 # The tests of open bugs fill and stall disks, so they run beside the parts that have no time limits. The longest parts come first.
-UNTIMED_PARTS := known-failures check ci-sweeps ci-compile
+UNTIMED_PARTS := ci-known-failures check ci-sweeps ci-compile
 TIMED_PARTS := test ci-heavy-clients ci-clients ci-e2e-1 ci-scenarios ci-kit ci-store-damage ci-e2e-0 ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-others-0 ci-others-1 ci-kv ci-store-race ci-store \
 	ci-examples ci-scenarios-race ci-hashicorp ci-bench ci-busy-fleets ci-interop ci-measuring-fleets
 test-ci: ## on Linux: also whole sweeps, the real clock, the race detector, all short tests of real processes, check and known-failures
@@ -260,6 +260,10 @@ mutants: ## plant known bugs one at a time, and see each one caught
 LIMIT ?= 8m
 known-failures: ## the tests of open bugs, which docs/reference/known-issues.md lists; each is expected to fail. ONLY picks some by name, and all end after LIMIT
 	AFLOAT_NEAR_LIMITS= $(GO) run -C internal/tools ./knownfailures -run '$(ONLY)' -limit $(LIMIT)
+
+# Most of those tests depend on timing or on root, so only the deterministic ones can fail a change.
+ci-known-failures:
+	AFLOAT_NEAR_LIMITS= $(GO) run -C internal/tools ./knownfailures -lenient -limit $(LIMIT)
 
 SEED ?= 1
 OUT ?= bin/promises

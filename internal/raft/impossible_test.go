@@ -10,6 +10,7 @@ import (
 // The files journal/impossible-*.md say which of these no rule can mend. The world fails a
 // test as soon as an entry is committed in the place of another, which is how most of them end.
 
+// It fails with: has committed
 func TestAWriteSurvivesThoughEveryDiskThatHasItIsPutBack(t *testing.T) {
 	w := founded(t, 3)
 	old := w.savedOn(1, 2)
@@ -18,6 +19,7 @@ func TestAWriteSurvivesThoughEveryDiskThatHasItIsPutBack(t *testing.T) {
 	w.serves(1, 2, 3)
 }
 
+// It fails with: has committed
 func TestAVouchingForAnOldDiskLosesNoWrite(t *testing.T) {
 	w := founded(t, 3)
 	w.restore(2, w.savedOn(1, 2)[2])
@@ -26,6 +28,7 @@ func TestAVouchingForAnOldDiskLosesNoWrite(t *testing.T) {
 }
 
 // Every volume goes missing in turn, and the folders beneath are accepted. Then all machines reboot with their volumes.
+// It fails with: has committed
 func TestAcceptingTheFoldersBeneathTheVolumesLosesNoWrite(t *testing.T) {
 	w := founded(t, 3)
 	volumes := map[id]image{}
@@ -46,6 +49,7 @@ func TestAcceptingTheFoldersBeneathTheVolumesLosesNoWrite(t *testing.T) {
 }
 
 // The operator's word is true when it is given. Host 3 is down from before the move until host 1 has died.
+// It fails with: has committed
 func TestTheOriginalOfAVouchedCopyMakesNoQuorumWithAVoterThatMissedTheMove(t *testing.T) {
 	w, _ := movedToVolumes(t)
 	original := w.at(2).disk.clone()
@@ -61,6 +65,7 @@ func TestTheOriginalOfAVouchedCopyMakesNoQuorumWithAVoterThatMissedTheMove(t *te
 	w.serves(2, 3)
 }
 
+// It fails with: has committed
 func TestAVoterThatIsPutBackWithItsMemoryMakesNoQuorum(t *testing.T) {
 	w := founded(t, 3)
 	w.putBackWithMemory(2, w.savedOn(1, 2)[2])
@@ -68,6 +73,7 @@ func TestAVoterThatIsPutBackWithItsMemoryMakesNoQuorum(t *testing.T) {
 }
 
 // No disk is old. But hosts 1 and 2 would have the same bytes if host 2 had served with host 3, and had then been put back.
+// It fails with: writes continue with one replica down
 func TestTwoOfThreeServeAfterOneOfThemHasLostItsPower(t *testing.T) {
 	w := founded(t, 3)
 	w.savedOn(1, 2)
@@ -77,12 +83,14 @@ func TestTwoOfThreeServeAfterOneOfThemHasLostItsPower(t *testing.T) {
 }
 
 // The three have never heard of another member. They would have the same bytes if they were the whole cluster, and two had rebooted.
+// It fails with: has committed
 func TestOldDisksAndARemovedVoterThatKnowNoOtherHostLoseNoWrite(t *testing.T) {
 	w := outgrownWithoutHost3(t)
 	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
 }
 
 // Likewise, but all three are put back, and are a minority of the seven voters that the group has by then.
+// It fails with: has committed
 func TestThreeOldDisksOfSevenThatKnowNoOtherHostLoseNoWrite(t *testing.T) {
 	w := threeOf(t, 7)
 	old := w.savedOn(1, 2, 3, 4, 5, 6, 7)

@@ -9,6 +9,7 @@ import (
 
 // Host 1 is the only voter when it moves to a copy. The copy is vouched for, and the group grows to three healthy voters.
 // The original meets no host that has a note of its copy: see package runs.
+// It fails with: has committed
 func TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe(t *testing.T) {
 	w := founded(t, 3)
 	_, _ = w.change(1, Change{Demote: []id{2, 3}})
@@ -25,6 +26,7 @@ func TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe(t *testing.T) 
 }
 
 // Host 2 has a newer log, is killed in each of its elections, and is back within a timeout. Each time the others enter its term, and begin to wait afresh.
+// It fails with: the others have elected one of themselves
 func TestAVoterWithANewerLogThatDiesInEachOfItsElectionsDoesNotDelayAVouchingForEver(t *testing.T) {
 	const away, witness = 1, 2
 	w, _ := vouchedBesideAWitness(t, away, witness)
@@ -42,6 +44,7 @@ func TestAVoterWithANewerLogThatDiesInEachOfItsElectionsDoesNotDelayAVouchingFor
 }
 
 // Host 3 answers the leader's question, and dies before the Rejoin of a stray store reaches it. The leader restarts before it has missed its quorum, and cannot know that it never committed that entry.
+// It fails with: serve again
 func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin(t *testing.T) {
 	w := founded(t, 3)
 	own := w.at(2).disk.clone()
@@ -55,6 +58,7 @@ func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinIt
 }
 
 // Host 2's first vouching comes before host 1 has quoted the record. Its second comes just after host 1 has cut that, and before any message shows the cut.
+// It fails with: the vouching revives the group
 func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
 	w, hasCut := tookBackItsRejoin(t)
 	w.only()
@@ -74,6 +78,7 @@ func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
 }
 
 // Hosts 1 and 3 are a proven majority, so host 3 needs no other vote. Late news of its old disk makes host 2 stale unless it has caught up.
+// It fails with: host 2 has caught up
 func TestAReplicaWhoseVoteWasNotNeededIsSparedByLateNewsOnceItHasCaughtUp(t *testing.T) {
 	w := founded(t, 3)
 	w.hold = func(m *Message) bool { return m.To == 2 && m.Type != MsgVote }

@@ -11,6 +11,7 @@ import (
 
 // Only a Rejoin can record a move, and that takes the replica's standing until it is committed. So a group
 // that cannot spare the host records nothing, and the original passes for the host's store after a reboot.
+// It fails with: seat is not accepted
 func TestAnOriginalIsNotAcceptedThoughNoGroupCouldSpareItsCopy(t *testing.T) {
 	w, _ := movedToVolumes(t)
 	w.only(1, 2)
@@ -26,6 +27,7 @@ func TestAnOriginalIsNotAcceptedThoughNoGroupCouldSpareItsCopy(t *testing.T) {
 
 // A copy of the whole device has the same folder. So has any copy where the system is not Linux, or if two hashes collide.
 // The original is then just what the copy would be after it was put back, and that must heal with no command.
+// It fails with: seat is not accepted
 func TestAnOriginalIsNotAcceptedThoughItsCopyHasTheSameFolder(t *testing.T) {
 	w, _ := movedToVolumes(t)
 	original := w.moveTo(2, volume)
@@ -36,6 +38,7 @@ func TestAnOriginalIsNotAcceptedThoughItsCopyHasTheSameFolder(t *testing.T) {
 }
 
 // Under TrustDisk an original without a mark calls itself proven, as one does that has outlived a drill on its copy.
+// It fails with: seat is not accepted
 func TestAnOriginalIsNotAcceptedThoughDisksAreTrusted(t *testing.T) {
 	w, originals := movedToVolumes(t)
 	w.startOn(2, originals[2])

@@ -10,6 +10,7 @@ import (
 )
 
 // Host 3 recovers the group by mistake, and is then stopped. The other two restart.
+// It fails with: the group has no leader
 func TestAGroupServesWithoutAVouchingOnceAMistakenRecoveryIsStopped(t *testing.T) {
 	c := newTrio(t)
 	c.replica(3).node.Recover(c.replica(3).node.RecoveryHeader(0, backend.FirstLevel), 5)

@@ -6,6 +6,7 @@ import "testing"
 
 // Some cases of these tests fail, and docs/reference/known-issues.md says why.
 
+// It fails with: neither
 func TestOverloadOfFiveHostsCausesNoElectionAndFinishesWhatItAdmits(t *testing.T) {
 	overloadFiveHosts(t, nil)
 }

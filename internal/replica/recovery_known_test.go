@@ -11,6 +11,7 @@ import (
 )
 
 // Nobody keeps a record. Host 2 recovers the group after host 3 is gone, and its clock is a minute behind.
+// It fails with: which does not replace
 func TestTheLaterOfTwoRecoveriesThatKnowNothingOfEachOtherCounts(t *testing.T) {
 	c := newTrio(t)
 	c.writeThrough(1, "x")
@@ -26,6 +27,7 @@ func TestTheLaterOfTwoRecoveriesThatKnowNothingOfEachOtherCounts(t *testing.T) {
 }
 
 // The leader removes itself, and dies when only the learner has the entry that demotes it. By that log host 2 is a majority, and by its own it is not.
+// It fails with: both refuse
 func TestSomeSurvivorCanRecoverAGroupWhoseLeaderDiedInAChangeOfMembers(t *testing.T) {
 	c := newTrio(t)
 	must(t, c.perform(t, 1, ChangeMembers(raft.Change{Demote: []backend.HostID{3}})))

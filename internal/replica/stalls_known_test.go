@@ -24,6 +24,7 @@ func (g *strained) stallByTurns(seed uint64) func() {
 	}
 }
 
+// It fails with: election timeouts there were
 func TestLeadershipDoesNotGoRoundAmongDisksThatStallByTurns(t *testing.T) {
 	for seed := range uint64(3) {
 		g := newStrained(t)

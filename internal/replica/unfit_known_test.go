@@ -10,6 +10,7 @@ import (
 )
 
 // Only host 2 reaches both of the others.
+// It fails with: of the lone writer's writes were done
 func TestAHostThatIsCutOffOnlyFromItsLeaderIsServedThoughTheThirdVoterDrains(t *testing.T) {
 	g := newLoaded(t, load{groups: 1, leaders: 1})
 	g.hosts[1].shard.Drain()
@@ -20,6 +21,7 @@ func TestAHostThatIsCutOffOnlyFromItsLeaderIsServedThoughTheThirdVoterDrains(t *
 	w.wantServed(t)
 }
 
+// It fails with: and can carry
 func TestAChangeOfMembersGivesNoHostMoreGroupsThanItCanCarry(t *testing.T) {
 	g := newStrainedAmong(t, 4)
 	full := g.hosts[3].shard

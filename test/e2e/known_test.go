@@ -4,6 +4,7 @@ package e2e
 
 import "testing"
 
+// It passes in some runs.
 func TestOverloadOfLinksThatDropPacketsCausesNoElectionOrTimeout(t *testing.T) {
 	runScript(t, "links/on-real-links.sh", "overload")
 }

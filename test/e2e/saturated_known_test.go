@@ -20,6 +20,7 @@ import (
 )
 
 // Five hosts and their clients share two cores, and the clients send as much as the hosts will take. See journal/bugs/driver/driver-6-a-copy-without-a-processor.md.
+// It passes in some runs.
 func TestAMigrationEndsThoughClientsKeepTheProcessorsFull(t *testing.T) {
 	s := newShell(t)
 	var allowed unix.CPUSet

@@ -11,6 +11,7 @@ import (
 )
 
 // The leader admits one before it hears that its followers have no room at all, and it is more than they still take.
+// It passes in some runs.
 func TestALargeDeleteIsDoneOrRefusedThoughItUsesUpTheFollowersReserves(t *testing.T) {
 	h := startHeaps(t)
 	for i := range 512 {
@@ -26,6 +27,7 @@ func TestALargeDeleteIsDoneOrRefusedThoughItUsesUpTheFollowersReserves(t *testin
 }
 
 // Its twin in full_disk_test.go excuses a delete that meets an election. A leader that stalls for half a timeout hands over, which busy cores can still cause.
+// It passes in some runs.
 func TestNoDeleteIsLeftInDoubtAsTheFollowersUseUpTheirReserves(t *testing.T) {
 	h := startHeaps(t)
 	for i := range 512 {

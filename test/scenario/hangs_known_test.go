@@ -13,6 +13,7 @@ import (
 )
 
 // With a tenth of the default election timeout, each group is as much work as ten.
+// It passes in some runs.
 func TestThousandsOfGroupsOnOneCoreElectLeadersAfterARestart(t *testing.T) {
 	const groups = 5000
 	c := afloattest.Start(t, 3, with(oldBuild, func(c *afloat.Config) { c.ElectionTimeout, c.RequestTimeout = 10*time.Second, time.Minute }))
