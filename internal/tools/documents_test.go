@@ -20,6 +20,7 @@ var (
 	notInSlug  = regexp.MustCompile(`[^\w -]`)
 	goFileName = regexp.MustCompile("`([\\w/]+\\.go)`")
 	testName   = regexp.MustCompile(`\b(?:Test|Fuzz|Benchmark)[A-Z]\w+`)
+	scriptName = regexp.MustCompile("`(\\w+/\\d+[a-z]?)`")
 	// The table of pitfalls leaves out the word Test. No other name in it is that long.
 	bareTestName = regexp.MustCompile("`([A-Z][A-Za-z0-9]{19,})[`/]")
 	testFunc     = regexp.MustCompile(`(?m)^func (\w+)\(`)
@@ -119,6 +120,14 @@ func TestThePageOfKnownFailuresNamesEveryTestThatIsExpectedToFailAndNoOther(t *t
 	for _, name := range named {
 		if !slices.Contains(tagged, name) {
 			t.Errorf("the page names %s, which is not expected to fail", name)
+		}
+	}
+}
+
+func TestTheScriptsThatThePageOfKnownFailuresNamesExist(t *testing.T) {
+	for _, name := range found(scriptName, files(t, "known-issues.md")["docs/reference/known-issues.md"]) {
+		if scripts, _ := fs.Glob(root, "test/scripts/bugs/"+name+"-*.sh"); len(scripts) != 1 {
+			t.Errorf("the page names %s, which matches %d scripts", name, len(scripts))
 		}
 	}
 }
