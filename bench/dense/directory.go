@@ -69,6 +69,8 @@ func commit(f *fleet) figures {
 			phases[name] = time.Since(began).Seconds()
 		}
 	}
-	maps.Copy(phases, f.operate(func(ctx context.Context, c *admin.Client) error { return c.Commit(ctx, admin.Rollout{OnEvent: note, NoRehearsal: true}) }))
+	maps.Copy(phases, f.operate(func(ctx context.Context, c *admin.Client) error {
+		return c.Commit(ctx, admin.Rollout{OnEvent: note, NoRehearsal: true})
+	}))
 	return phases
 }
