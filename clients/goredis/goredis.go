@@ -24,9 +24,14 @@ var ErrUnknown = errors.New("UNKNOWN the command was sent once, and its reply wa
 // Wrap installs the wrapper's hooks on a client, and returns that client. The client must not have sent a command yet.
 // Add the application's own hooks first.
 //
+// Wrap turns off a cluster client's reads from replicas, and the full duplex of AutoPipeline, whose other options must
+// be in the client's AutoPipelineOptions. It panics for a client that spreads keys over servers by itself, such as a
+// [redis.Ring].
+//
 // The wrapper changes a command's first argument while the command runs. So concurrent calls of Do must not share one
 // slice.
 func Wrap[C interface{ AddHook(redis.Hook) }](client C) C {
+	setOptions(client)
 	client.AddHook(hook{})
 	client.AddHook(showSockets{})
 	if cluster, ok := any(client).(interface{ OnNewNode(func(*redis.Client)) }); ok {
@@ -42,6 +47,7 @@ const leads, follows = 1, 2
 
 // name replaces the name in a command's arguments, so that the wrapper runs each time go-redis encodes the command.
 type name struct {
+	argument   any // that it replaces
 	given      string
 	mark       int
 	once, sent bool
@@ -65,39 +71,46 @@ func (n *name) MarshalBinary() ([]byte, error) {
 	return marked, nil
 }
 
-func nameOf(cmd redis.Cmder) (given string) {
+func nameOf(cmd redis.Cmder) string {
 	if args := cmd.Args(); len(args) > 0 {
-		given, _ = args[0].(string)
+		switch given := args[0].(type) {
+		case string:
+			return given
+		case []byte:
+			return string(given)
+		}
 	}
-	return given
+	return ""
 }
 
-func writes(cmd redis.Cmder) bool {
+// mayWrite reports whether a command is not known to leave every key as it is.
+func mayWrite(cmd redis.Cmder) bool {
 	switch strings.ToLower(nameOf(cmd)) {
-	case "set", "setnx", "mset", "del", "incr", "incrby", "batch", "once":
-		return true
+	case "get", "asking", "auth", "client", "cluster", "command", "echo", "hello", "info", "ping", "quit", "readonly", "readwrite", "select":
+		return false
 	}
-	return false
+	return true
 }
 
 // send marks some commands, calls run to send them, and then restores their names. run sends them on a connection that
 // no other caller is using.
 func send(cmds []redis.Cmder, run func() error) error {
 	// A read that is pipelined with a write is not resent either, since the second attempt could see that write.
-	once := slices.ContainsFunc(cmds, writes) && (len(cmds) > 1 || !strings.EqualFold(nameOf(cmds[0]), "once"))
+	writes := slices.ContainsFunc(cmds, mayWrite)
+	once := writes && (len(cmds) > 1 || !strings.EqualFold(nameOf(cmds[0]), "once"))
 	names, mark := make([]name, len(cmds)), leads
 	for i, cmd := range cmds {
 		if names[i] = (name{given: nameOf(cmd), mark: mark, once: once}); names[i].given != "" {
-			cmd.Args()[0] = &names[i]
+			names[i].argument, cmd.Args()[0] = cmd.Args()[0], &names[i]
 		}
 		mark = follows
 	}
 	err, lost := run(), false
 	for i, n := range names {
 		if n.given != "" {
-			cmds[i].Args()[0] = n.given
+			cmds[i].Args()[0] = n.argument
 		}
-		if once && n.sent && err != nil {
+		if writes && n.sent && err != nil {
 			// After a failure, the cluster client overwrites the results that had arrived, except nil and errors. If
 			// those were kept after a lost reply, their commands would seem to have run after a failed one.
 			if cmds[i].SetErr(inDoubt(cmds[i].Err())); errors.Is(cmds[i].Err(), ErrUnknown) {

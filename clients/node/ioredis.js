@@ -2,17 +2,29 @@
 // wrapper decides there whether an attempt may be sent. One that must not run is replaced by a PING, which keeps its
 // place among the replies.
 "use strict";
-const { GREETINGS, Line, NotRun, Unknown, hashTag, marked } = require("./line");
+const { GREETINGS, Line, NotRun, Unknown, hashTag, marked, wordOf } = require("./line");
 
-const WRITES = new Set(["SET", "SETNX", "MSET", "DEL", "INCR", "INCRBY", "BATCH", "ONCE"]);
+// These commands change no key, so they may be sent again. Any other counts as a write.
+const READS = new Set(["GET", "ECHO", "READWRITE", ...GREETINGS]);
 const PING = "*1\r\n$4\r\nPING\r\n";
+
+/** Sets the options about routing and resending. */
+function setOptions(client) {
+  // Without this, version 5 never settles the commands of a broken connection. The wrapper decides which are sent again.
+  const resend = node => { node.options.autoResendUnfulfilledCommands = true; };
+  if (!client.isCluster) return resend(client);
+  client.on("+node", resend).nodes().forEach(resend);
+  // The "replicas" are other proxies, and commands that go by two proxies keep no order.
+  client.options.scaleReads = "master";
+  // It would otherwise serve no key while any one group lacks its quorum.
+  client.options.enableReadyCheck = false;
+}
 
 function wrapIORedis(client) {
   const sendCommand = client.sendCommand, line = new Line();
   const promises = new WeakMap(); // of each command that has been seen; a pipeline that retries gives it another
   let last, writesSent = 0;
-  // A cluster client would otherwise serve no key while any one group lacks its quorum.
-  if (client.isCluster) client.options.enableReadyCheck = false;
+  setOptions(client);
 
   function guard(command, word, leads) {
     const { name, toWritable, transformReply } = command, failures = line.failures;
@@ -26,7 +38,7 @@ function wrapIORedis(client) {
     command.promise.then(() => settle(true), () => settle(false));
 
     // A read, or a write with a request id, is sent again only if no write has followed it, which it could see or overtake.
-    const mayBeSent = () => !self.socket || (!WRITES.has(word) || word === "ONCE") && writesWhenSent === writesSent;
+    const mayBeSent = () => !self.socket || (READS.has(word) || word === "ONCE") && writesWhenSent === writesSent;
     // A proxy keeps commands in order only within one connection.
     const isInOrder = socket => !ahead || ahead.socket === socket || ahead.succeeded && failures === line.failures;
 
@@ -37,7 +49,7 @@ function wrapIORedis(client) {
         refusal ??= self.socket ? new Unknown() : new NotRun();
         return PING;
       }
-      if (!self.socket && WRITES.has(word)) writesSent++;
+      if (!self.socket && !READS.has(word)) writesSent++;
       [self.socket, writesWhenSent, command.name] = [socket, writesSent, marked(word, leads)];
       try {
         return toWritable.call(command, socket);
@@ -52,7 +64,7 @@ function wrapIORedis(client) {
   }
 
   client.sendCommand = (command, pipeline, ...rest) => {
-    const word = command.name.toUpperCase(), seen = promises.get(command);
+    const word = wordOf(command.name), seen = promises.get(command);
     const pass = () => sendCommand.call(client, command, pipeline, ...rest);
     promises.set(command, command.promise);
     if (GREETINGS.has(word) && !pipeline || seen === command.promise) return pass();

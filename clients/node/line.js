@@ -18,10 +18,15 @@ const GREETINGS = new Set(["ASKING", "AUTH", "CLIENT", "CLUSTER", "COMMAND", "HE
 // The position of the key among each of these commands' arguments. A valid command has no key in any other slot.
 const KEY_AT = new Map([["GET", 0], ["SET", 0], ["SETNX", 0], ["INCR", 0], ["INCRBY", 0], ["ONCE", 5]]);
 
+/** Returns a command's name with its ASCII letters in upper case. A server ignores the case of no other letters. */
+function wordOf(name) {
+  return String(name).replace(/[a-z]+/g, letters => letters.toUpperCase());
+}
+
 /** Returns a command's name marked as a first attempt, by writing one of its letters in lower case. */
 function marked(word, leads) {
   const at = leads ? 1 : 2;
-  return word.slice(0, at) + word.charAt(at).toLowerCase() + word.slice(at + 1);
+  return word.slice(0, at) + word.charAt(at).replace(/[A-Z]/, letter => letter.toLowerCase()) + word.slice(at + 1);
 }
 
 /** Returns the part of a command's key that decides its slot, or undefined if the command may concern any slot. */
@@ -50,6 +55,16 @@ class Line {
     }
   }
 
+  /** Refuses the held command whose function this is, and those that are held after it. It does nothing if the command is not held. */
+  withdraw(send) {
+    this.#refuseFrom(this.#held.findIndex(held => held.send === send));
+  }
+
+  /** Holds back all later commands. It is for a command that will fail before it reaches the proxy, which cannot refuse those behind it. */
+  drain() {
+    this.#draining = true;
+  }
+
   /** Counts a command as unanswered until its reply settles. */
   track(tag, reply) {
     this.#unanswered++;
@@ -60,10 +75,13 @@ class Line {
     const isBehind = held => tag === undefined || held.tag === undefined || held.tag === tag;
     this.failures++;
     this.#draining = true;
-    // A held command that is refused here has failed too, so the commands that are held after it are refused as well.
-    const first = this.#held.findIndex(isBehind);
-    if (first >= 0) this.#held.splice(first).forEach(held => held.refuse(new NotRun()));
+    this.#refuseFrom(this.#held.findIndex(isBehind));
     this.#answered();
+  }
+
+  // A held command that is refused has failed too, so the commands that are held after it are refused as well.
+  #refuseFrom(first) {
+    if (first >= 0) this.#held.splice(first).forEach(held => held.refuse(new NotRun()));
   }
 
   #answered() {
@@ -74,4 +92,4 @@ class Line {
   }
 }
 
-module.exports = { GREETINGS, Line, NotRun, Unknown, hashTag, marked };
+module.exports = { GREETINGS, Line, NotRun, Unknown, hashTag, marked, wordOf };

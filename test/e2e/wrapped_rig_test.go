@@ -21,6 +21,7 @@ import (
 
 // Each wrapped library runs in a process of its own, with its default options, and only relays. It is given a batch in each line
 // of its input, and prints a line with the replies. A reply begins with "=" and has the value, or with "-" if the command has not run, or with "?".
+// RELAY_OPTIONS may give it other options, as a JSON object, and RELAY_BARE leaves its wrapper out.
 
 // oldestGoRedis is the first version that docs/reference/redis.md names. testdata/clients has those of the other libraries.
 const oldestGoRedis = "v9.7.3"
@@ -74,6 +75,17 @@ func (s shell) supportedLibraries() []library {
 		{"oldest node-redis", []any{"node", node, "redis-oldest"}, false},
 		{"newest node-redis", []any{"node", node, "redis"}, false},
 	}
+}
+
+// with returns the library with a variable in its environment.
+func (l library) with(variable string) library {
+	l.command = append([]any{"env", variable}, l.command...)
+	return l
+}
+
+// withOptions returns the library with some members of a JSON object for its options.
+func (l library) withOptions(members ...string) library {
+	return l.with("RELAY_OPTIONS={" + strings.Join(members, ",") + "}")
 }
 
 var buildingRelay sync.Mutex

@@ -17,7 +17,8 @@ import redis
 
 __all__ = ["Unknown", "wrap"]
 
-_WRITES = frozenset({"SET", "SETNX", "MSET", "DEL", "INCR", "INCRBY", "BATCH", "ONCE"})
+# These commands change no key, so they may be sent again. Any other counts as a write.
+_READS = frozenset(b"GET ASKING AUTH CLIENT CLUSTER COMMAND ECHO HELLO INFO PING QUIT READONLY READWRITE SELECT".split())
 # A first attempt is marked by writing one letter of the command's name in lower case. These are that letter's positions.
 # _LEADS says that all earlier commands on the connection have been answered.
 _LEADS, _FOLLOWS = 1, 2
@@ -54,24 +55,33 @@ class _Batch:
 
 
 class _Name(str):
-    """Replaces a command's name, so that the wrapper runs each time redis-py encodes the command."""
+    """Replaces a command's first argument, so that the wrapper runs each time redis-py encodes the command.
+
+    redis-py splits that argument at spaces. Its first word is the command's name, and the rest may be keys and values.
+    """
 
     batch: _Batch
-    mark: int
+    word: bytes  # the first, in upper case
+    marked: bytes
     sent = False
 
     def encode(self, encoding: str = "utf-8", errors: str = "strict") -> bytes:
         if self.sent and self.batch.writes:
             raise Unknown("UNKNOWN the command was sent once, and its reply was lost")
         self.sent = True
-        word, at = self.upper(), self.mark
-        return (word[:at] + word[at : at + 1].lower() + word[at + 1 :]).encode(encoding, errors)
+        return self.marked
 
 
-def _name(given: str | bytes, batch: _Batch, mark: int) -> _Name:
-    name = _Name(given.decode() if isinstance(given, bytes) else given)
-    name.batch, name.mark = batch, mark
-    batch.writes = batch.writes or name.upper() in _WRITES
+def _name(given: str | bytes, batch: _Batch, at: int) -> _Name:
+    if isinstance(given, str):
+        name, raw = _Name(given), str.encode(given)
+    else:
+        name, raw = _Name(given.decode(errors="replace")), given
+    first, *rest = raw.split(maxsplit=1) or [b""]
+    word = first.upper()
+    name.batch, name.word = batch, word
+    name.marked = b" ".join([word[:at] + word[at : at + 1].lower() + word[at + 1 :], *rest])
+    batch.writes = batch.writes or word not in _READS
     return name
 
 
@@ -88,7 +98,11 @@ def _mark_pipeline(pipeline: _Pipeline) -> None:
 
 
 class _OneDoor(threading.local):
-    """Pins a pipeline to one proxy. The blocking cluster client looks up each command's node, and so could use two."""
+    """Pins a pipeline to one proxy.
+
+    The blocking cluster client looks up each command's node, while another thread may change the master. The client for
+    asyncio looks them all up before it lets another task run.
+    """
 
     pinned = False
     door: object = None
@@ -117,12 +131,16 @@ class _OneDoor(threading.local):
 
 
 def wrap(client: _AnyClient) -> _AnyClient:
-    """Returns its argument, whose reads and writes are marked from then on."""
+    """Returns its argument, whose reads and writes are marked from then on. A cluster client stops reading from replicas."""
     wrapped = cast(_Client, client)
     execute, make_pipeline = wrapped.execute_command, wrapped.pipeline
     blocking = not inspect.iscoroutinefunction(execute)
     if not blocking and int(redis.__version__.split(".")[0]) < 5:
         raise TypeError("afloat_redis: before version 5, redis.asyncio can mix up its callers' commands; upgrade redis-py")
+    # The "replicas" are other proxies, and commands that go by two proxies keep no order.
+    for option, off in ("read_from_replicas", False), ("load_balancing_strategy", None):
+        if hasattr(client, option):
+            setattr(client, option, off)
     one_door = None
     if blocking and hasattr(client, "nodes_manager"):
         one_door = _OneDoor()
@@ -130,7 +148,7 @@ def wrap(client: _AnyClient) -> _AnyClient:
 
     def execute_command(given: str | bytes, *args: object, **options: object) -> object:
         name = _name(given, _Batch(), _LEADS)
-        if name.upper() == "ONCE":  # Its request id makes a retry safe.
+        if name.word == b"ONCE":  # Its request id makes a retry safe.
             name.batch.writes = False
         return execute(name, *args, **options)
 

@@ -6,13 +6,14 @@ const library = require(name), isIORedis = name.startsWith('ioredis');
 const tls = caFile && { ca: require('fs').readFileSync(caFile) };
 
 function create() {
-  const node = { host, port: +port };
-  if (isIORedis) return mode === 'plain' ? new library({ ...node, tls, password }) : new library.Cluster([node], { redisOptions: { tls, password } });
+  const node = { host, port: +port }, options = JSON.parse(process.env.RELAY_OPTIONS ?? '{}');
+  const redisOptions = { ...options, tls, password };
+  if (isIORedis) return mode === 'plain' ? new library({ ...node, ...redisOptions }) : new library.Cluster([node], { ...options, redisOptions });
   const socket = { ...node, ...(tls ? { tls: true, ...tls } : {}) };
-  return mode === 'plain' ? library.createClient({ password, socket }) : library.createCluster({ rootNodes: [{ socket }] });
+  return mode === 'plain' ? library.createClient({ ...options, password, socket }) : library.createCluster({ rootNodes: [{ socket }] });
 }
 
-const client = wrap(create()).on('error', () => {});
+const client = (process.env.RELAY_BARE ? create() : wrap(create())).on('error', () => {});
 const value = reply => `=${reply ?? ''}`;
 const failure = error => (error instanceof NotRun || error instanceof (library.ReplyError ?? library.ErrorReply)) && !/^UNKNOWN/.test(error.message) ? `-${error.message}` : `?${error}`;
 

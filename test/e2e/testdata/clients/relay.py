@@ -12,6 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import redis
 import redis.asyncio
+import redis.asyncio.retry
+import redis.backoff
+import redis.retry
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[4] / "clients/python"))
@@ -21,7 +24,13 @@ logging.disable(logging.CRITICAL)  # it logs each lost connection as an exceptio
 style, mode, host, port, *secure = sys.argv[1:]
 options = dict(ssl=True, ssl_ca_certs=secure[0], password=secure[1]) if secure else {}
 module = redis if style == "blocking" else redis.asyncio
-client = wrap((module.Redis if mode == "plain" else module.RedisCluster)(host=host, port=int(port), **options))
+options.update(json.loads(os.environ.get("RELAY_OPTIONS", "{}")))
+if retries := options.pop("retries", 0):
+    retry = redis.retry if style == "blocking" else redis.asyncio.retry
+    options.update(retry=retry.Retry(redis.backoff.NoBackoff(), retries), retry_on_error=[redis.ConnectionError])
+client = (module.Redis if mode == "plain" else module.RedisCluster)(host=host, port=int(port), **options)
+if not os.environ.get("RELAY_BARE"):
+    wrap(client)
 
 
 def text(reply: object) -> str:

@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -20,7 +21,7 @@ import (
 	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
-func connect(mode, host, port string, secure []string) redis.UniversalClient {
+func connect(mode, host, port string, secure []string) (client redis.UniversalClient) {
 	o := &redis.UniversalOptions{Addrs: []string{net.JoinHostPort(host, port)}}
 	if len(secure) > 0 {
 		authority, err := os.ReadFile(secure[0])
@@ -30,10 +31,18 @@ func connect(mode, host, port string, secure []string) redis.UniversalClient {
 		o.TLSConfig, o.Password = &tls.Config{RootCAs: x509.NewCertPool()}, secure[1]
 		o.TLSConfig.RootCAs.AppendCertsFromPEM(authority)
 	}
-	if mode == "plain" {
-		return goredis.Wrap(redis.NewClient(o.Simple()))
+	if err := json.Unmarshal([]byte(cmp.Or(os.Getenv("RELAY_OPTIONS"), "{}")), o); err != nil {
+		log.Fatal(err)
 	}
-	return goredis.Wrap(redis.NewClusterClient(o.Cluster()))
+	if mode == "plain" {
+		client = redis.NewClient(o.Simple())
+	} else {
+		client = redis.NewClusterClient(o.Cluster())
+	}
+	if os.Getenv("RELAY_BARE") != "" {
+		return client
+	}
+	return goredis.Wrap(client)
 }
 
 func send(client redis.UniversalClient, commands [][]any) (replies []string) {
