@@ -273,19 +273,17 @@ func (c *Cut) notArrived(ctx context.Context, messages []state.Item) (inFlight [
 // No process may follow the feed under that name meanwhile. Seek first and then load. If either fails, begin again
 // with a new cut.
 func (f *Feed[E]) Seek(ctx context.Context, cut *Cut, consumer string) error {
-	_, present, err := cut.client.survey(ctx)
-	if err != nil {
-		return err
-	}
-	return eachGroup(ctx, present, func(ctx context.Context, group afloat.GroupID) (err error) {
+	return f.eachCursor(ctx, cut.client, consumer, func(ctx context.Context, c *cursor) (err error) {
 		var last state.Place
-		if _, hadSlots := cut.layout[group]; hadSlots {
-			if last, err = state.PlaceIn(cut.read(ctx, group, state.LastEventAt(cut.slots, cut.number, f.name))); err != nil {
+		if _, hadSlots := cut.layout[c.group]; hadSlots {
+			if last, err = state.PlaceIn(cut.read(ctx, c.group, state.LastEventAt(cut.slots, cut.number, f.name))); err != nil {
 				return err
 			}
 		}
-		res, err := cut.client.groups.Do(ctx, group, afloat.Request{Command: state.Seek(cut.slots, f.name, consumer, last)})
-		found, err := state.Number(res.Data, err)
+		if err := c.dropPardon(ctx); err != nil {
+			return err
+		}
+		found, err := state.Number(c.write(ctx, afloat.Request{Command: state.Seek(cut.slots, f.name, consumer, last)}))
 		if err == nil && found == 0 {
 			err = fmt.Errorf("%w: the group has lost events of it", ErrCutLost)
 		}

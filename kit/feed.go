@@ -1,11 +1,11 @@
 package kit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -101,7 +101,7 @@ func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, h
 		news := found.(chan struct{}) //nolint:forcetypeassert // nothing else is put there
 		if !known {
 			all.Go(func() error {
-				return followGroup(ctx, cursor{client, slots, group, f.name, consumer}, news, follow, inTurn)
+				return followGroup(ctx, f.cursorIn(client, slots, group, consumer), news, follow, inTurn)
 			})
 		}
 		return news
@@ -133,7 +133,7 @@ func (f *Feed[E]) enrol(ctx context.Context, client *Client, slots route.Map, co
 	all, asking := errgroup.WithContext(ctx)
 	for group := range afloat.GroupID(slots.Founded) {
 		all.Go(func() error {
-			u, err := cursor{client, slots, group + 1, f.name, consumer}.unread(asking)
+			u, err := f.cursorIn(client, slots, group+1, consumer).unread(asking)
 			if err == nil && !u.New {
 				return errEnrolled
 			}
@@ -149,38 +149,31 @@ func (f *Feed[E]) enrol(ctx context.Context, client *Client, slots route.Map, co
 	return f.Skip(ctx, client, consumer)
 }
 
-// cursor is one consumer's place in one group's part of a feed.
-type cursor struct {
-	client         *Client
-	slots          route.Map
-	group          afloat.GroupID
-	feed, consumer string
-}
-
-func (c cursor) unread(ctx context.Context) (state.Unread, error) {
-	return state.UnreadIn(c.client.groups.Read(ctx, c.group, state.UnreadQuery(c.slots, c.feed, c.consumer)))
-}
-
-func (c cursor) advance(ctx context.Context, past, origin uint64) error {
-	_, err := state.Outcome(c.client.groups.Write(ctx, c.group, afloat.Request{Command: state.Advance(c.slots, c.feed, c.consumer, past, origin)}))
-	return err
-}
-
-// await returns once the consumer has handled the events in other groups that must come before its next events in this
-// group. Such waits keep a key's events in order across a move.
-func (c cursor) await(ctx context.Context, waits []state.Wait) error {
-	for pause := minPoll; len(waits) > 0; {
-		c.group = waits[0].Group
-		u, err := c.unread(ctx)
-		// After a forced recovery, the other group may have lost the awaited events. It is then enough to have handled
-		// all the events that it still has.
-		if err == nil && (u.After-u.Lost >= waits[0].Number || u.Lost == 0 && len(u.Events) == 0) {
+// await returns once the consumer has handled or skipped the events in other groups that must come before those in u,
+// which keeps a key's events in order across a move. met has, for each group, the highest event that needs no waiting.
+func (c *cursor) await(ctx context.Context, u state.Unread, met map[afloat.GroupID]uint64) (hasPaused bool, _ error) {
+	for waits, pause := slices.Clone(u.Waits), minPoll; len(waits) > 0; {
+		wait, other := waits[0], *c
+		if other.group = wait.Group; wait.Group == c.group || met[wait.Group] >= wait.Number {
 			waits = waits[1:]
-		} else if err = cmp.Or(err, rest(ctx, &pause)); err != nil {
-			return err
+			continue
+		}
+		giver, err := other.next(ctx)
+		// After a forced recovery, the giver may have lost the awaited events, and given their numbers to new ones, which
+		// may be waiting for these. Every event that is really awaited is no later than these.
+		if err == nil && giver.After < wait.Number && len(giver.Events) > 0 && giver.Events[0].Time <= u.Events[0].Time {
+			hasPaused, err = true, rest(ctx, &pause)
+		} else if met[wait.Group] = wait.Number; err == nil && giver.Lost > 0 {
+			// The consumer skips the awaited events. So it has not waited for those that come before them, in yet other groups.
+			var earlier []state.Wait
+			earlier, err = other.waitsBefore(ctx, min(wait.Number, giver.After+1))
+			waits = append(waits, earlier...)
+		}
+		if err != nil {
+			return hasPaused, err
 		}
 	}
-	return nil
+	return hasPaused, nil
 }
 
 // rest sleeps for *pause, and then doubles *pause, up to maxPoll.
@@ -191,7 +184,7 @@ func rest(ctx context.Context, pause *time.Duration) error {
 
 // awaitNews returns once the group may have more events. In a sandbox, which has no hosts to announce new events, it
 // just pauses.
-func (c cursor) awaitNews(ctx context.Context, news <-chan struct{}, pause *time.Duration) error {
+func (c *cursor) awaitNews(ctx context.Context, news <-chan struct{}, pause *time.Duration) error {
 	if c.client.admin == nil {
 		return rest(ctx, pause)
 	}
@@ -204,33 +197,38 @@ func (c cursor) awaitNews(ctx context.Context, news <-chan struct{}, pause *time
 }
 
 // followGroup follows one group's part of a feed, and calls follow for each group that has taken slots from it.
-func followGroup[E any](ctx context.Context, c cursor, news <-chan struct{}, follow func(afloat.GroupID) chan struct{}, handle func([]Event[E]) error) error {
+func followGroup[E any](ctx context.Context, c *cursor, news <-chan struct{}, follow func(afloat.GroupID) chan struct{}, handle func([]Event[E]) error) error {
+	met := map[afloat.GroupID]uint64{}
 	for pause := minPoll; ; {
-		u, err := c.unread(ctx)
+		u, err := c.next(ctx)
 		if err != nil {
 			return err
-		} else if u.Lost > 0 {
-			return fmt.Errorf("%w: group %d has dropped events %d to %d", ErrFellBehind, c.group, u.After-u.Lost+1, u.After)
 		}
 		for _, taker := range u.Takers {
 			follow(taker)
 		}
-		if err := c.await(ctx, u.Waits); err != nil {
+		if len(u.Events) == 0 {
+			if err := c.awaitNews(ctx, news, &pause); err != nil {
+				return err
+			}
+			continue
+		}
+		if hasPaused, err := c.await(ctx, u, met); err != nil {
+			return err
+		} else if hasPaused { // Those events may be far from the oldest by now.
+			continue
+		}
+		if err := c.usePardon(ctx, u); err != nil {
 			return err
 		}
-		if len(u.Events) == 0 {
-			err = c.awaitNews(ctx, news, &pause)
-		} else {
-			pause, err = minPoll, handleUnread(ctx, c, u, handle)
-		}
-		if err != nil {
+		if pause, err = minPoll, handleUnread(ctx, c, u, handle); err != nil {
 			return err
 		}
 	}
 }
 
 // handleUnread hands some events to the consumer, and moves its cursor past them.
-func handleUnread[E any](ctx context.Context, c cursor, u state.Unread, handle func([]Event[E]) error) error {
+func handleUnread[E any](ctx context.Context, c *cursor, u state.Unread, handle func([]Event[E]) error) error {
 	events, number := make([]Event[E], len(u.Events)), u.After
 	for i, e := range u.Events {
 		number++
@@ -249,44 +247,27 @@ func handleUnread[E any](ctx context.Context, c cursor, u state.Unread, handle f
 	return c.advance(ctx, number, u.Events[len(events)-1].Origin)
 }
 
-// Skip moves a consumer that has fallen behind to the oldest events that are kept. It never gets those that were dropped.
+// Skip lets a consumer that has fallen behind go on with the oldest events that are kept when it next follows the feed. It
+// never gets those that were dropped.
 func (f *Feed[E]) Skip(ctx context.Context, client *Client, consumer string) error {
-	slots, layout, err := client.survey(ctx)
-	if err != nil {
-		return err
-	}
-	return eachGroup(ctx, layout, func(ctx context.Context, group afloat.GroupID) error {
-		c := cursor{client, slots, group, f.name, consumer}
-		u, err := c.unread(ctx)
-		if err != nil {
-			return err
-		}
-		return c.advance(ctx, u.After, u.DroppedOrigin)
-	})
+	return f.eachCursor(ctx, client, consumer, func(ctx context.Context, c *cursor) error { return c.pardon(ctx) })
 }
 
 // Drop deletes the cursors of a consumer that has stopped for good, so that status and the metrics no longer show it.
 // A later consumer of the same name starts as a new one.
 func (f *Feed[E]) Drop(ctx context.Context, client *Client, consumer string) error {
-	slots, layout, err := client.survey(ctx)
-	if err != nil {
-		return err
-	}
-	return eachGroup(ctx, layout, func(ctx context.Context, group afloat.GroupID) error {
-		res, err := client.groups.Do(ctx, group, afloat.Request{Command: state.DropConsumer(slots, f.name, consumer), Frees: true})
-		_, err = state.Outcome(res.Data, err)
-		return err
+	return f.eachCursor(ctx, client, consumer, func(ctx context.Context, c *cursor) error {
+		if err := c.dropPardon(ctx); err != nil {
+			return err
+		}
+		return c.delete(ctx, consumer)
 	})
 }
 
 // Retain sets how many bytes of the feed each group keeps from now on. The groups store that, so one call is enough.
 func (f *Feed[E]) Retain(ctx context.Context, client *Client, bytes uint64) error {
-	slots, layout, err := client.survey(ctx)
-	if err != nil {
-		return err
-	}
-	return eachGroup(ctx, layout, func(ctx context.Context, group afloat.GroupID) error {
-		_, err := state.Outcome(client.groups.Write(ctx, group, afloat.Request{Command: state.Retain(slots, f.name, bytes)}))
-		return err
+	// These writes are ordered as those to a cursor are, so that a late one cannot undo this.
+	return f.eachCursor(ctx, client, state.Retainer, func(ctx context.Context, c *cursor) error {
+		return c.apply(ctx, state.Retain(c.slots, f.name, bytes))
 	})
 }

@@ -35,7 +35,7 @@ func TestTheFormatsKeepTheirGoldenBytes(t *testing.T) {
 	apply(2, state.Deliver(slots, 5, state.SetOf(slots.RangesOf(2)), []state.Parcel{{From: sent.Owned, Messages: sent.Sent}}, false))
 	for _, entry := range [][]byte{
 		state.Forget(slots, 5, []state.Ref{sent.Sent[0].Ref}), state.Tick(slots, sent.Horizon), state.Cut(slots, 6), state.Release(slots, 6),
-		state.Retain(slots, "events", 1000), state.Advance(slots, "events", "reader", 1, must(cursor{&Client{groups: f}, slots, 1, "events", "reader"}.unread(t.Context())).Events[0].Origin),
+		state.Retain(slots, "events", 1000), state.Advance(slots, "events", "reader", 1, must(s.events.cursorIn(&Client{groups: f}, slots, 1, "reader").unread(t.Context())).Events[0].Origin),
 	} {
 		apply(1, entry)
 	}

@@ -38,6 +38,8 @@ func (g *gate) permit(ctx context.Context, caller certs.Identity, write *afloat.
 	switch p := state.PurposeOf(query); {
 	case p.Founded != uint64(slots.Founded) || p.Use == state.Operating:
 		return fmt.Errorf("%w: this needs the operator's certificate, not that of %s", fleet.ErrDenied, caller)
+	case write != nil && !p.MayUse(write.ID.Client):
+		return fmt.Errorf("%w: that request id is for a cursor, and not for this request of %s", fleet.ErrDenied, caller)
 	case p.Use == state.Surveying:
 		return nil
 	case p.Use == state.Calling && (caller.Role != certs.Client || write != nil && write.Frees):

@@ -50,6 +50,10 @@ func TestAClientAndAConsumerCanDoOnlyWhatTheirCertificatesAllow(t *testing.T) {
 		}},
 		{"another's feed", "", follow("adam")},
 		{"another's cursor", "", write(state.Seek(slots, "events", "adam", state.Place{}))},
+		{"another's request id", "", func(c *Client) error {
+			id := afloat.RequestID{Client: state.WriterOf("events", "adam"), Seq: math.MaxUint64}
+			return errorOf(c.groups.Do(h.ctx, 2, afloat.Request{ID: id, Command: state.Queued(slots)}))
+		}},
 		{"a cut that has not begun", "", write(state.Cut(slots, math.MaxUint64))},
 		{"another number of groups", "", write(state.NewCut(route.Map{Founded: 3}))},
 		{"a feed's size", "", func(c *Client) error { return h.events.Retain(h.ctx, c, 1) }},

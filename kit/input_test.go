@@ -152,7 +152,8 @@ func soundRequests(t testing.TB) (all [][]byte) {
 		state.NewCut(slots), state.Cut(slots, 1), state.Release(slots, 1), state.OutboxAt(slots, 1, "numbered", nil), state.LastEventAt(slots, 1, "events"),
 		state.HaveRun(slots, 1, []state.Item{{}}), state.SetSwitch(slots, "a", switches.Setting{Version: 1, Slots: 1}), state.Switch(slots, "a"),
 		state.Retain(slots, "events", 1), state.Advance(slots, "events", "c", 1, 1), state.Seek(slots, "events", "c", state.Place{}),
-		state.UnreadQuery(slots, "events", "c"), state.DropConsumer(slots, "events", "c"), state.Queued(slots), state.Time(slots))
+		state.UnreadQuery(slots, "events", "c"), state.DropConsumer(slots, "events", "c"), state.Queued(slots), state.Time(slots),
+		state.WaitsBefore(slots, "events", "c", 2))
 }
 
 // A sandbox panics where a replica would stop.

@@ -49,6 +49,7 @@ const (
 	opMoves
 	opSwitch
 	opTime
+	opWaits
 )
 
 func (o op) begin(m route.Map) []byte {

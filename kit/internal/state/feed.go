@@ -3,6 +3,9 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
@@ -38,6 +41,22 @@ func eventKey(feed string, number uint64) []byte {
 
 func cursorKey(feed, consumer string) []byte { return append(cursorSpace.ofFeed(feed), consumer...) }
 
+// A consumer's pardon is stored as a cursor under its name and pardonSuffix. Retainer stands for the consumer in the
+// request ids of the entries that set a feed's size. Neither is UTF-8, so they are no user's name.
+const pardonSuffix, Retainer = "/\xffskips", "\xffretains"
+
+// PardonOf returns the name of the cursor that lets a consumer skip dropped events. A certificate for the consumer is
+// good for it.
+func PardonOf(consumer string) string { return consumer + pardonSuffix }
+
+// writerBit is set in the client ids of [WriterOf], and in none that package route draws.
+const writerBit = 1 << 63
+
+// WriterOf returns the client id that all writes to a consumer's cursor and to its pardon have, from any process.
+func WriterOf(feed, consumer string) uint64 {
+	return hashOf([]byte(feed), []byte(strings.TrimSuffix(consumer, pardonSuffix))) | writerBit
+}
+
 // Wait says that a consumer must have handled a group's events up to a number.
 type Wait struct {
 	Group  afloat.GroupID
@@ -50,15 +69,21 @@ func waitKey(feed string, behind uint64, group afloat.GroupID) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(waitSpace.ofFeed(feed), behind), uint64(group))
 }
 
-// appendWaits appends a count, and then each [Wait] that is recorded after one of the events numbered first to last.
+// appendWaits appends a count, and then the highest [Wait] for each group that is recorded after one of the events
+// numbered first to last.
 func appendWaits(b []byte, from reader, feed string, first, last uint64) ([]byte, error) {
-	var waits []byte
-	count := 0
-	err := from.scan(waitKey(feed, first, 0), waitKey(feed, last+1, 0), func(key, number []byte) bool {
-		waits, count = append(field.AppendUint(waits, binary.BigEndian.Uint64(key[len(key)-numberBytes:])), number...), count+1
+	highest := map[uint64]uint64{}
+	err := from.scan(waitKey(feed, first, 0), waitKey(feed, last+1, 0), func(key, row []byte) bool {
+		group := binary.BigEndian.Uint64(key[len(key)-numberBytes:])
+		number, _ := binary.Uvarint(row)
+		highest[group] = max(highest[group], number)
 		return true
 	})
-	return append(field.AppendUint(b, count), waits...), err
+	b = field.AppendUint(b, len(highest))
+	for _, group := range slices.Sorted(maps.Keys(highest)) {
+		b = field.AppendUint(field.AppendUint(b, group), highest[group])
+	}
+	return b, err
 }
 
 func readWaits(r *field.Reader) (waits []Wait) {
@@ -204,11 +229,14 @@ type Unread struct {
 	DroppedOrigin uint64
 	// New means that the group has no cursor for the consumer, which has then handled none of the group's events.
 	New bool
-	// Waits name the events of other groups that the consumer must handle before Events. Takers are the groups to which
-	// this group has handed slots.
+	// Waits name the events of other groups that the consumer must handle before Events. They include those from before
+	// its cursor, which it may have reached by a skip. Takers are the groups to which this group has handed slots.
 	Waits  []Wait
 	Takers []afloat.GroupID
 }
+
+// Cursor returns the number of the last event that the consumer has handled or skipped.
+func (u *Unread) Cursor() uint64 { return u.After - u.Lost }
 
 // UnreadQuery returns the query for a consumer's next events. [UnreadIn] reads its outcome.
 func UnreadQuery(m route.Map, feed, consumer string) []byte {
@@ -227,7 +255,7 @@ func unread(from reader, moves []byte, r *field.Reader) ([]byte, error) {
 	}
 	after := max(cursor, e.dropped)
 	b := field.AppendUint(field.AppendUint(field.AppendUint(done.result(), after), after-cursor), e.droppedOrigin)
-	b, err = appendWaits(field.AppendBool(b, !known), from, feed, cursor, after)
+	b, err = appendWaits(field.AppendBool(b, !known), from, feed, 0, after)
 	if err != nil {
 		return nil, err
 	}
@@ -264,6 +292,28 @@ func UnreadIn(result []byte, err error) (Unread, error) {
 		u.Events = append(u.Events, Event{binary.BigEndian.Uint64(whole), row.Uint(), string(row.Bytes()), string(row.Bytes()), row.Rest()})
 	}
 	return u, errors.Join(err, r.Err())
+}
+
+// WaitsBefore returns a consumer's query for the waits that precede an event. [WaitsIn] reads its outcome.
+func WaitsBefore(m route.Map, feed, consumer string, event uint64) []byte {
+	return append(field.AppendUint(field.AppendBytes(opWaits.begin(m), feed), event), consumer...)
+}
+
+func waitsBefore(from reader, r *field.Reader) ([]byte, error) {
+	feed, event := string(r.Bytes()), r.Uint()
+	if r.Err() != nil || event == 0 {
+		return malformed.result(), nil
+	}
+	return appendWaits(done.result(), from, feed, 0, event-1)
+}
+
+// WaitsIn decodes the result of a [WaitsBefore] query. If err is not nil, it returns err.
+func WaitsIn(result []byte, err error) ([]Wait, error) {
+	if result, err = Outcome(result, err); err != nil {
+		return nil, err
+	}
+	r := field.NewReader(result)
+	return readWaits(&r), r.End()
 }
 
 // DropConsumer returns the entry that deletes a consumer's cursor.

@@ -293,6 +293,8 @@ func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 		return append(done.result(), h.moves...), nil
 	case o == opSwitch:
 		return answerWithSetting(from, string(r.Rest()), h.moves)
+	case o == opWaits:
+		return waitsBefore(from, &r)
 	case o == opUnread:
 		return unread(from, h.moves, &r)
 	}

@@ -28,6 +28,13 @@ type Purpose struct {
 	// which the entry has its group capture its state, or 0.
 	Consumer string
 	Passes   uint64
+	feed     string
+}
+
+// MayUse reports whether an entry may have a request id of some client. The id of a cursor's writer is only for that
+// cursor, since a high number under it would block the cursor.
+func (p Purpose) MayUse(client uint64) bool {
+	return client&writerBit == 0 || p.Use == Following && client == WriterOf(p.feed, p.Consumer)
 }
 
 // PurposeOf classifies an entry or a query. It returns the zero Purpose for a malformed one.
@@ -39,9 +46,11 @@ func PurposeOf(data []byte) (p Purpose) {
 		p.Use = Calling
 	case opMoves, opQueued:
 		p.Use = Surveying
-	case opUnread, opDropConsumer, opAdvance, opSeek:
-		if r.Bytes(); o == opAdvance || o == opSeek {
+	case opUnread, opWaits, opDropConsumer, opAdvance, opSeek:
+		if p.feed = string(r.Bytes()); o == opAdvance || o == opSeek {
 			_, _ = r.Uint(), r.Uint()
+		} else if o == opWaits {
+			_ = r.Uint()
 		}
 		p.Use, p.Consumer = Following, string(r.Rest())
 	case opNewCut, opRelease, opAtCut:

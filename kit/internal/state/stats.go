@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -42,16 +43,22 @@ func (m *Machine) loadConsumers() error {
 	m.consumers = map[Consumer]bool{}
 	return m.scan(cursorSpace.key(), after(cursorSpace.key()), func(key, _ []byte) bool {
 		r := field.NewReader(key[1:])
-		m.consumers[Consumer{string(r.Bytes()), string(r.Rest())}] = true
+		m.noteConsumer(Consumer{string(r.Bytes()), string(r.Rest())}, true)
 		return true
 	})
 }
 
+func (g *gauges) noteConsumer(c Consumer, hasCursor bool) {
+	if hasCursor && !strings.HasSuffix(c.Name, pardonSuffix) {
+		g.consumers[c] = true
+	} else {
+		delete(g.consumers, c)
+	}
+}
+
 // setCursor stores a consumer's cursor, or with nil deletes it.
 func (m *Machine) setCursor(feed, consumer string, row []byte) error {
-	if m.consumers[Consumer{feed, consumer}] = true; row == nil {
-		delete(m.consumers, Consumer{feed, consumer})
-	}
+	m.noteConsumer(Consumer{feed, consumer}, row != nil)
 	return m.set(cursorKey(feed, consumer), row)
 }
 
