@@ -48,13 +48,11 @@ func (c *Client) Cut(ctx context.Context) (*Cut, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Do adds a request id, so that a retry does not begin a second cut, which nobody would release.
-	begun, err := c.groups.Do(ctx, 1, afloat.Request{Command: state.NewCut(slots), Timed: true, Frees: true})
 	cut := &Cut{client: c, slots: slots}
-	if cut.number, err = state.Passed(begun.Data, err); err != nil {
+	if err = cut.begin(ctx); err != nil {
 		return nil, fmt.Errorf("take a cut: %w", err)
 	}
-	if cut.layout, err = (move.Operator{Groups: groupsAtCut{movingGroups{c.groups}, cut}, Founded: slots.Founded}).Survey(ctx); err == nil {
+	if cut.layout, err = (move.Operator{Groups: groupsAtCut{movingGroups{c.groups}, cut}, Founded: slots.Founded, Patient: true}).Survey(ctx); err == nil {
 		err = cut.findHolders()
 	}
 	if err != nil {
@@ -62,6 +60,33 @@ func (c *Client) Cut(ctx context.Context) (*Cut, error) {
 		return nil, fmt.Errorf("take a cut: %w", err)
 	}
 	return cut, nil
+}
+
+// begin gives the cut its number. If ctx ends first, the request goes on for a while, so that a cut which it has begun
+// can be released. Otherwise it would stay open, and push out one that somebody is reading.
+func (c *Cut) begin(ctx context.Context) error {
+	lingering, stop := context.WithCancel(context.WithoutCancel(ctx))
+	outcome := make(chan error)
+	go func() {
+		defer stop()
+		// Do adds a request id, so that a retry does not begin a second cut.
+		begun, err := c.client.groups.Do(lingering, 1, afloat.Request{Command: state.NewCut(c.slots), Timed: true, Frees: true})
+		c.number, err = state.Passed(begun.Data, err)
+		select {
+		case outcome <- err:
+		case <-ctx.Done():
+			if err == nil {
+				_ = c.Close() // Nobody is left to hear of a failure.
+			}
+		}
+	}()
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		time.AfterFunc(releaseTime, stop)
+		return fmt.Errorf("group 1 has not answered: %w", ctx.Err())
+	}
 }
 
 // groupsAtCut lets [move.Operator.Survey] see the groups as they are at a consistent cut. Its State has the group
@@ -75,7 +100,7 @@ func (g groupsAtCut) State(ctx context.Context, group afloat.GroupID) ([]byte, e
 	if _, err := state.Outcome(g.Write(ctx, group, afloat.Request{Command: state.Cut(g.cut.slots, g.cut.number), Frees: true})); err != nil {
 		return nil, err
 	}
-	return state.Outcome(g.cut.read(ctx, group, state.MovesAt(g.cut.slots, g.cut.number)))
+	return state.Outcome(g.cut.readUnchecked(ctx, group, state.MovesAt(g.cut.slots, g.cut.number)))
 }
 
 // findHolders fills in c.holders. A slot is normally held by its owner. In the middle of a move, the giving group may
@@ -126,7 +151,27 @@ func (c *Cut) Close() error {
 	return errors.Join(errs...)
 }
 
+// read runs a query on a group's state at the cut.
+//
+// A group that has lost the cut in a forced recovery takes its next capture to be of that cut too. So read then checks
+// that the capture is still from the same history of the group.
 func (c *Cut) read(ctx context.Context, group afloat.GroupID, query []byte) ([]byte, error) {
+	result, err := c.readUnchecked(ctx, group, query)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := state.Outcome(c.readUnchecked(ctx, group, state.MovesAt(c.slots, c.number)))
+	if err != nil {
+		return nil, err
+	}
+	now, err := move.Decode(encoded)
+	if err == nil && now.Recovery != c.layout[group].Recovery {
+		err = fmt.Errorf("%w: the group has been recovered by force", ErrCutLost)
+	}
+	return result, err
+}
+
+func (c *Cut) readUnchecked(ctx context.Context, group afloat.GroupID, query []byte) ([]byte, error) {
 	result, err := c.client.groups.Read(ctx, group, query)
 	if err != nil && strings.Contains(err.Error(), state.ErrNoCapture.Error()) { // Only the text of a query's error comes from another host.
 		err = fmt.Errorf("%w: %w", ErrCutLost, err)

@@ -207,3 +207,76 @@ func TestAConsumerThatLoadsACutFollowsFromExactlyThere(t *testing.T) {
 		stopMoving(1)
 	})
 }
+
+// delaying is a way to the groups on which each write to one of them, and the answer to it, is slow.
+type delaying struct {
+	*memoryFleet
+	group         afloat.GroupID
+	before, after time.Duration
+}
+
+func (d delaying) Write(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {
+	if group != d.group || state.PurposeOf(req.Command).Passes == 0 && req.Command[0] != state.NewCut(sandboxSlots)[0] {
+		return d.memoryFleet.Write(ctx, group, req)
+	} else if err := sleep(ctx, d.before); err != nil {
+		return nil, err
+	}
+	result, err := d.memoryFleet.Write(ctx, group, req)
+	return result, errors.Join(err, sleep(ctx, d.after))
+}
+
+func (d delaying) Do(ctx context.Context, group afloat.GroupID, req afloat.Request) (res afloat.Result, err error) {
+	res.Data, err = d.Write(ctx, group, req)
+	return res, err
+}
+
+func TestCutsThatAreGivenUpDoNotPushOutOneThatIsOpen(t *testing.T) {
+	for _, way := range []delaying{{group: 1, after: time.Second}, {group: 2, before: time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDesk(t)
+			way.memoryFleet = d.fleet
+			open := must(d.Client().Cut(t.Context()))
+			for range 20 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+				if _, err := (&Client{groups: way}).Cut(ctx); err == nil {
+					t.Fatal("a cut has been in time")
+				}
+				cancel()
+				time.Sleep(2 * releaseTime)
+				check(t, must(d.Client().Cut(t.Context())).Close())
+			}
+			d.balance(t, open)
+		})
+	}
+}
+
+func TestACutWaitsForAGroupAsLongAsItsContextAllows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDesk(t)
+		cut, err := (&Client{groups: delaying{memoryFleet: d.fleet, group: 2, before: time.Hour}}).Cut(t.Context())
+		check(t, err)
+		d.balance(t, cut)
+	})
+}
+
+func TestACutThatARecoveryHasLostIsNotAnsweredFromALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newStepped(t, newScripted(1, 0))
+		d.want("1", "", nil, countA)
+		group := d.moveOf("key").From
+		recoverIt := d.survivorOf(group)
+		first := must(d.Client().Cut(t.Context()))
+		d.fleet.mu.Lock()
+		d.fleet.apply(group, state.Release(sandboxSlots, first.number)) // The survivor has never had the capture.
+		d.fleet.mu.Unlock()
+		recoverIt()
+		letMoversFinish()
+		d.reopenAll()
+		d.want("2", "", nil, countA)
+		must(d.Client().Cut(t.Context()))
+		err := (&Table[int]{"notes", newCodec[int]()}).Scan(t.Context(), first, func(_, _ string, n int) error { return fmt.Errorf("the count is %d", n) })
+		if !errors.Is(err, ErrCutLost) {
+			t.Fatalf("the scan gives %v", err)
+		}
+	})
+}

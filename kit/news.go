@@ -153,7 +153,7 @@ func (c *Client) hearNews(ctx context.Context, feed string, wake func(afloat.Gro
 	defer listening.Wait()
 	stops := map[fleet.Host]context.CancelFunc{}
 	for pause := minPoll; ctx.Err() == nil; {
-		dir, err := c.admin.Directory(ctx)
+		dir, err := c.admin.DirectoryCopy(ctx)
 		if err != nil { // Keep listening to the hosts that are already known.
 			_ = rest(ctx, &pause)
 			continue

@@ -74,6 +74,9 @@ func (c *Client) laneTo(id laneID, slots route.Map) *lane {
 
 // write commits a command's entry, by itself or in a batch, and returns that command's answer.
 func (l *lane) write(ctx context.Context, command []byte) (afloat.Result, error) {
+	if len(command) > packBytes { // It takes no turn, or large commands could keep the batch waiting for ever.
+		return l.send(ctx, command)
+	}
 	p, place := l.join(command)
 	if p == nil {
 		defer l.ended(0)
@@ -107,7 +110,7 @@ func (l *lane) send(ctx context.Context, entry []byte) (res afloat.Result, err e
 func (l *lane) join(command []byte) (_ *pack, place int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.hasRoom() || len(command) > packBytes {
+	if l.hasRoom() {
 		l.underWay++
 		return nil, 0
 	}

@@ -120,3 +120,21 @@ func TestLargeResultsAreSpreadOverEntries(t *testing.T) {
 		d.want("last", "a=10 ", nil, Step{"delete", long, 0}, scan)
 	})
 }
+
+func TestLargeCommandsDoNotKeepASmallOneWaiting(t *testing.T) {
+	withBusyLane(t, func(t *testing.T, d desk, client *Client, callers *sync.WaitGroup, _ *slowHost) {
+		for i := range 2 * writesUnderWay {
+			callers.Go(func() {
+				time.Sleep(time.Duration(i) * time.Second / (2 * writesUnderWay))
+				for n := range 10 {
+					must(d.run.Do(t.Context(), client, "key", fmt.Sprint(i, " ", n), []Step{{Name: strings.Repeat("x", packBytes)}}))
+				}
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := d.run.Do(ctx, client, "key", "small", nil); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -75,11 +75,11 @@ func NewGrowth(ctx context.Context, admin *fleet.Client) (move.Growth, error) {
 		return move.Growth{}, err
 	}
 	slots, err := groups.Map(ctx)
-	return move.Growth{Operator: (&Client{groups: groups}).operator(slots), Fleet: admin}, err
+	return move.Growth{Operator: move.Operator{Groups: movingGroups{groups}, Founded: slots.Founded}, Fleet: admin}, err
 }
 
 func (c *Client) operator(slots route.Map) move.Operator {
-	return move.Operator{Groups: movingGroups{c.groups}, Founded: slots.Founded}
+	return move.Operator{Groups: movingGroups{c.groups}, Founded: slots.Founded, Patient: true}
 }
 
 // survey returns the map of slots, and the state of moves in every group that has or has had slots.

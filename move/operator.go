@@ -31,6 +31,8 @@ type Operator struct {
 	Groups Groups
 	// Founded is the number of groups that the service was bootstrapped with.
 	Founded int
+	// Patient makes it wait for a silent group until the context ends. Otherwise it gives up after 30 seconds.
+	Patient bool
 }
 
 // Layout has the state of some groups, each with its Owned slots filled in.
@@ -98,8 +100,11 @@ func (o Operator) Settled(ctx context.Context, more ...afloat.GroupID) (Layout, 
 }
 
 func (o Operator) state(ctx context.Context, group afloat.GroupID) (s State, err error) {
-	ctx, cancel := context.WithTimeout(ctx, statePatience)
-	defer cancel()
+	if !o.Patient {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, statePatience)
+		defer cancel()
+	}
 	encoded, err := o.Groups.State(ctx, group)
 	if err == nil {
 		s, err = Decode(encoded)

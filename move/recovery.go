@@ -156,7 +156,7 @@ func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time,
 	if err != nil {
 		return before, after, err
 	}
-	o := Operator{w.groups, slots.Founded}
+	o := Operator{Groups: w.groups, Founded: slots.Founded}
 	// The recovered group is read before all others, so that no other group's state is read from before the recovery.
 	if before, err = o.state(ctx, self); err != nil || !before.InDoubt {
 		return before, before, err
@@ -322,7 +322,7 @@ func (w *writer) decideGiving(ctx context.Context, group afloat.GroupID, known r
 	if err != nil || giver.Out.Phase != Given {
 		return err
 	}
-	taker, err := Operator{w.groups, giver.Founded}.state(ctx, giver.Out.To)
+	taker, err := Operator{Groups: w.groups, Founded: giver.Founded}.state(ctx, giver.Out.To)
 	e := entry{Step: drop, Peer: group, Attempt: giver.Attempt, Founded: giver.Founded}
 	switch {
 	case err != nil || !taker.hasLost(&e):

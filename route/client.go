@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -20,8 +21,8 @@ const (
 	// patience is how long a group may go without serving a request before the client asks its other members who leads.
 	// maxInFlight is the most requests that may be under way.
 	patience, maxInFlight = 250 * time.Millisecond, 1 << 16
-	// refreshGap is the least time between two reads of the fleet's directory. refreshTime is the timeout of a read
-	// that a caller waits for.
+	// refreshGap is the least time between two reads of the fleet's directory. refreshTime is the timeout of
+	// one.
 	refreshGap, refreshTime = 250 * time.Millisecond, 2 * time.Second
 	// foundingPoll is how often a host checks for the directory while its fleet is not bootstrapped yet.
 	foundingPoll = 20 * time.Millisecond
@@ -38,6 +39,7 @@ type Client struct {
 	agent      *fleet.Agent
 	directory  atomic.Pointer[fleet.Directory]
 	refreshing atomic.Bool
+	summed     atomic.Pointer[summed]
 	zone       atomic.Pointer[string]
 
 	ways  sync.Map // wayID to *way
@@ -55,9 +57,16 @@ func newClient(admin *fleet.Client, agent *fleet.Agent) *Client {
 // A host gets its client from [Serve].
 func Dial(ctx context.Context, admin *fleet.Client) (*Client, error) {
 	c := newClient(admin, nil)
-	if err := c.refresh(ctx); err != nil {
+	// Any host's copy will do, since the groups serve while the directory is down.
+	dir, err := admin.DirectoryCopy(ctx)
+	if err != nil || len(dir.Groups) == 0 {
+		dir, err = admin.Directory(ctx)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("route: %w", err)
 	}
+	c.directory.Store(dir)
+	c.refresh(ctx, admin.Directory)
 	return c, nil
 }
 
@@ -86,9 +95,7 @@ func (c *Client) Groups(ctx context.Context) ([]afloat.GroupID, error) { return 
 // directory last answered.
 func (c *Client) GroupsOf(ctx context.Context, kind string) (groups []afloat.GroupID, err error) {
 	if c.agent == nil {
-		brief, cancel := context.WithTimeout(ctx, refreshTime)
-		defer cancel()
-		_ = c.refresh(brief) // On failure, the last copy of the directory stays in use.
+		c.refresh(ctx, c.admin.Directory)
 	}
 	dir, err := c.awaitDirectory(ctx)
 	if err != nil {
@@ -166,10 +173,34 @@ func (c *Client) awaitDirectory(ctx context.Context) (*fleet.Directory, error) {
 	}
 }
 
-func (c *Client) refresh(ctx context.Context) error {
-	dir, err := c.admin.Directory(ctx)
-	if err == nil {
+// refresh reads the directory anew. On failure, the last copy stays in use.
+func (c *Client) refresh(ctx context.Context, read func(context.Context) (*fleet.Directory, error)) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTime)
+	defer cancel()
+	if dir, err := read(ctx); err == nil {
 		c.directory.Store(dir)
 	}
-	return err
+}
+
+// summed is a copy of the directory, with its [Client.edition].
+type summed struct {
+	dir *fleet.Directory
+	sum uint32
+}
+
+// edition returns a checksum of the directory's version and of the hosts' addresses, which change within a version. It is
+// 0 on a host that does not know its fleet yet.
+func (c *Client) edition() uint32 {
+	dir, last := c.knownDirectory(), c.summed.Load()
+	if dir == nil {
+		return 0
+	} else if last == nil || last.dir != dir {
+		text := fmt.Append(nil, dir.Version)
+		for _, h := range dir.Hosts {
+			text = fmt.Append(text, " ", h.Admin)
+		}
+		last = &summed{dir, crc32.ChecksumIEEE(text)}
+		c.summed.Store(last)
+	}
+	return last.sum
 }

@@ -142,9 +142,11 @@ func (p protocol) Doubt() {
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), attemptTime)
-		defer cancel()
-		_ = p.refresh(ctx) // On failure, the last copy of the directory stays in use.
+		// The directory itself is quick even if some host is silent. The hosts' copies are there even if it is down.
+		var reading sync.WaitGroup
+		reading.Go(func() { p.refresh(context.Background(), p.admin.Directory) })
+		p.refresh(context.Background(), p.admin.DirectoryCopy)
+		reading.Wait()
 		time.AfterFunc(refreshGap, func() { p.refreshing.Store(false) })
 	}()
 }

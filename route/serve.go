@@ -56,6 +56,8 @@ type answer struct {
 	Leader  afloat.HostID `json:"leader,omitempty"`
 	Failure failure       `json:"failure,omitempty"`
 	Message string        `json:"message,omitempty"`
+	// Edition is the host's [Client.edition]. A host of version 0.1.0 sends none.
+	Edition uint32 `json:"edition,omitempty"`
 }
 
 // failure is the code under which an error travels to a client. It distinguishes only the errors that a client handles
@@ -173,6 +175,7 @@ func ServeClients(agent *fleet.Agent, admit Admit, permit Permit) *Client {
 		} else {
 			a = c.answer(r.Context(), &call, admit)
 		}
+		a.Edition = c.edition()
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(a) // It fails only if the caller has gone away.
 	}))

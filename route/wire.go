@@ -29,7 +29,7 @@ var errQueued = errors.New("every connection to the host was busy")
 type wire struct {
 	*dispatch.Host[op, afloat.Result]
 	client  *Client
-	to      fleet.Host
+	to      atomic.Pointer[fleet.Host]
 	local   bool
 	pinging atomic.Bool
 
@@ -37,17 +37,21 @@ type wire struct {
 	shares      sync.Map // afloat.GroupID to *semaphore.Weighted
 }
 
-// wireTo returns the wire to a host, and creates it on first use. Wires are kept for good, since the fleet directory
-// never changes a host's address.
+// wireTo returns the wire to a host, and creates it on first use. Wires are kept for good, and take the address that
+// dir has.
 func (c *Client) wireTo(dir *fleet.Directory, id afloat.HostID) *wire {
 	found, ok := c.wires.Load(id)
 	if !ok {
 		w := &wire{client: c, connections: semaphore.NewWeighted(connectionsPerHost), local: c.agent != nil && id == c.agent.Self().ID}
-		w.to, _ = dir.Host(id)
+		w.to.Store(new(fleet.Host))
 		w.Host = dispatch.NewHost(w)
 		found, _ = c.wires.LoadOrStore(id, w)
 	}
-	return found.(*wire) //nolint:forcetypeassert // nothing else is put there
+	w := found.(*wire) //nolint:forcetypeassert // nothing else is put there
+	if to, listed := dir.Host(id); listed && (dir == c.knownDirectory() || w.to.Load().ID == 0) {
+		w.to.Store(&to)
+	}
+	return w
 }
 
 func (w *wire) Send(o *op, id afloat.RequestID, waiter dispatch.Waiter[op, afloat.Result]) error {
@@ -84,7 +88,9 @@ func (w *wire) exchange(ctx context.Context, timeout time.Duration, c *call) dis
 		dial, isNet := errors.AsType[*net.OpError](err)
 		return dispatch.Answer[afloat.Result]{Lost: err, Sent: !isNet || dial.Op != "dial"}
 	}
-	w.Heard()
+	if w.Heard(); a.Edition != 0 && w.client.agent == nil && a.Edition != w.client.edition() {
+		protocol{w.client}.Doubt() // The client must hear of new hosts while it can still reach an old one.
+	}
 	return dispatch.Answer[afloat.Result]{Reply: afloat.Result{Data: a.Data, Index: a.Index}, Refusal: a.err(), Index: a.Index, Leader: a.Leader}
 }
 
@@ -105,6 +111,6 @@ func (w *wire) ask(ctx context.Context, timeout time.Duration, c *call) (answer,
 		defer limit.Release(1) //nolint:gocritic // both are held until the call has ended
 	}
 	var a answer
-	err := w.client.admin.Call(ctx, w.to, timeout, endpoint, c, &a)
+	err := w.client.admin.Call(ctx, *w.to.Load(), timeout, endpoint, c, &a)
 	return a, err
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -48,13 +49,13 @@ type call[O, R any] struct {
 	uncertain bool
 	forgotten time.Time // when the group first called this number too old, while an attempt was open
 
-	latest     *Host[O, R] // where the last attempt went; nil while waiting to retry
-	sent       time.Time
-	failures   int
-	busyWait   time.Duration // the last backoff, if the last attempt was refused as overload
-	failedHere int           // how many of the failures were [FailedHere]
-	moves      int           // how often it left a host that had not answered
-	cause      error         // why the last attempt failed
+	latest   *Host[O, R] // where the last attempt went; nil while waiting to retry
+	sent     time.Time
+	failures int
+	busyWait time.Duration // the last backoff, if the last attempt was refused as overload
+	round    *round[O, R]  // nil until a failure was [FailedHere]
+	moves    int           // how often it left a host that had not answered
+	cause    error         // why the last attempt failed
 
 	// reusable means that the caller keeps no pointer to the call. After the call has ended, it means that nothing else
 	// does either, so the call can go back to the pool.
@@ -148,12 +149,19 @@ func (c *call[O, R]) attemptAt(now time.Time) {
 		id = afloat.RequestID{Client: g.clientID, Seq: c.seq, Done: g.done(), After: c.after}
 	}
 	to, err := g.pick(), errNoRoute
+	if c.round != nil {
+		to = cmp.Or(c.nextInRound(), to)
+	}
 	if to != nil {
 		err = to.wire.Send(&c.Op, id, c)
 	}
 	if err != nil {
-		g.moveOn(to)
-		c.retry(err, c.backoff())
+		if g.moveOn(to); c.round != nil {
+			c.noteInRound(to, true)
+		}
+		if !c.ended {
+			c.retry(err, c.backoff())
+		}
 		return
 	}
 	c.open++
@@ -267,11 +275,8 @@ func (c *call[O, R]) failed(from *Host[O, R], a *Answer[R]) {
 	case Failed:
 		c.fail(j.Err)
 	case FailedHere:
-		if c.failedHere++; c.failedHere >= len(g.members) {
-			c.fail(j.Err)
-		} else {
-			g.target = from // Other calls may have changed the target, and this one must reach every member.
-			g.moveOn(from)
+		if c.round == nil {
+			c.round = &round[O, R]{err: j.Err, began: time.Now()}
 		}
 	case Refused:
 		c.open, c.uncertain = 0, false
@@ -279,6 +284,9 @@ func (c *call[O, R]) failed(from *Host[O, R], a *Answer[R]) {
 	case Answered:
 		c.reply = j.Reply
 		c.end(j.Err)
+	}
+	if c.round != nil && !c.ended {
+		c.noteInRound(from, j.Verdict == FailedHere || a.Lost != nil)
 	}
 	// If an earlier attempt fails while a later one is under way, there is no need to retry yet.
 	if !c.ended && c.latest != nil && (from == c.latest || c.open == 0) {

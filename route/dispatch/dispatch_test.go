@@ -218,3 +218,21 @@ func TestAHostThatIsReachedForTheFirstTimeGetsTheWholePatience(t *testing.T) {
 		})
 	}
 }
+
+func TestARequestThatFailsAtSomeMembersIsTriedAtEachEvenIfItSeemsDown(t *testing.T) {
+	for _, last := range []Answer[int]{{Leader: 1}, {Lost: errors.New("no connection")}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage()
+			hosts := s.newOwner(GroupOptions[string, int]{})
+			hosts[2].Failed()
+			first, ended := s.write(t.Context())
+			first.answer(refusal(FailedHere))
+			(<-s.attempts).answer(refusal(FailedHere))
+			third := <-s.attempts
+			third.waiter.Answered(third.to, last)
+			if err := <-ended; third.to != hosts[2] || errors.Is(err, refusal(FailedHere)) != (last.Lost != nil) {
+				t.Errorf("the third attempt went to the third host: %v; the call ended with %v", third.to == hosts[2], err)
+			}
+		})
+	}
+}

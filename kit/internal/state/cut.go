@@ -36,6 +36,9 @@ import (
 // never released. Each kept state stops the database from dropping old rows.
 const captureLife, maxCaptures = 24 * time.Hour, 16
 
+// maxEarly limits the releases that a replica remembers for cuts that it has not passed.
+const maxEarly = 1024
+
 // pageBytes is the size beyond which a page takes no more rows.
 const pageBytes = 256 << 10
 
@@ -62,15 +65,33 @@ func (c *capture) cuts() int { return max(int(uint16(c.rows.head.cut-c.after)), 
 type captures struct {
 	mu   sync.Mutex
 	list []*capture
+	// early has the cuts that were released before the group had passed them, as when their taker gave up.
+	early []uint64
 }
 
 func (cs *captures) add(after uint64, rows *view) {
 	c := &capture{after: after, released: map[uint64]bool{}, rows: rows}
+	if cs.takeEarly(c); len(c.released) >= c.cuts() {
+		rows.close()
+		return
+	}
 	c.expiry = time.AfterFunc(captureLife, func() { cs.drop(func(other *capture) bool { return other == c }) })
 	cs.drop(func(other *capture) bool { return len(cs.list) == maxCaptures && other == cs.list[0] })
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.list = append(cs.list, c)
+}
+
+// takeEarly gives a new capture the releases that have come before it.
+func (cs *captures) takeEarly(c *capture) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.early = slices.DeleteFunc(cs.early, func(cut uint64) bool {
+		if c.serves(cut) {
+			c.released[cut] = true
+		}
+		return cut <= c.rows.head.cut
+	})
 }
 
 // drop closes the captures for which ends returns true. It calls ends with cs.mu held.
@@ -93,7 +114,14 @@ func (cs *captures) drop(ends func(*capture) bool) {
 
 func (cs *captures) dropAll() { cs.drop(func(*capture) bool { return true }) }
 
-func (cs *captures) release(cut uint64) {
+// release ends a cut. passed is the last cut that the group has passed.
+func (cs *captures) release(cut, passed uint64) {
+	if cut > passed {
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		cs.early = append(cs.early[max(len(cs.early)-maxEarly+1, 0):], cut)
+		return
+	}
 	cs.drop(func(c *capture) bool {
 		if c.serves(cut) {
 			c.released[cut] = true

@@ -260,7 +260,7 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 	case opSetSwitch:
 		return m.setSwitch(&r)
 	case opRelease:
-		m.captures.release(r.Uint())
+		m.captures.release(r.Uint(), m.head.cut)
 		return done.result(), nil
 	}
 	return malformed.result(), nil
