@@ -91,18 +91,39 @@ func (c *codec[T]) unmarshal(library cbor.DecMode, data []byte) (T, error) {
 	return c.giveBack(spare), err
 }
 
-// errNoEncoding stands for the library's errors. It becomes a stored result, so it must not depend on the library's
-// version.
-var errNoEncoding = errors.New("cannot be stored: it holds a time outside the years 0 to 9999, or its own encoding has failed")
+// encodingError is the panic for a value that has no encoding, such as a time after the year 9999.
+type encodingError struct{ error }
 
-// encodeFor appends the encoding of a value that a handler stores or sends under a name. If the value has none, as a
-// time after the year 9999, the handler's changes are void, just as for a value that is too large.
-func (c *codec[T]) encodeFor(tx *Tx, name string, b []byte, value T) (_ []byte, ok bool) {
+func (e encodingError) Unwrap() error { return e.error }
+
+// errNoEncoding is the refusal for an [encodingError]. It is stored, so it must not depend on the library's version.
+const errNoEncoding = Refusal("a value cannot be stored or sent: it holds a time outside the years 0 to 9999, or its own encoding has failed")
+
+// encode appends a value's encoding to b, and panics if there is none. It panics in the handler, as version 0.1.0 does, so
+// that a handler which recovers does the same on both. Otherwise [refusingUnencodable] ends the panic.
+func (c *codec[T]) encode(b []byte, value T) []byte {
 	b, err := c.marshal(b, value)
 	if err != nil {
-		tx.tx.Reject(fmt.Errorf("%q %w", name, errNoEncoding))
+		panic(encodingError{fmt.Errorf("kit: %w", err)})
 	}
-	return b, err == nil
+	return b
+}
+
+// refusingUnencodable runs a handler that can refuse, and calls refuse if it has used a value that has no encoding.
+func refusingUnencodable(run, refuse func()) {
+	returned := false
+	defer func() {
+		if returned {
+			return
+		}
+		failure := recover()
+		if _, is := failure.(encodingError); !is {
+			panic(failure)
+		}
+		refuse()
+	}()
+	run()
+	returned = true
 }
 
 // check fails if data cannot be decoded.

@@ -5,8 +5,6 @@ import (
 	"testing"
 )
 
-func (c *codec[T]) encode(b []byte, value T) []byte { return must(c.marshal(b, value)) }
-
 func TestADecodeErrorNamesTheFieldThatThisBuildLacks(t *testing.T) {
 	type (
 		older      struct{ Cents int64 }

@@ -35,17 +35,12 @@ type wrappedRefusal struct {
 func (w *wrappedRefusal) Error() string { return w.text }
 func (w *wrappedRefusal) Unwrap() error { return w.refusal }
 
-// appendResult encodes what a handler has returned. A result that has no encoding becomes a refusal.
-func (c *codec[R]) appendResult(b []byte, result R, err error) (_ []byte, refused bool) {
+func (c *codec[R]) appendResult(b []byte, result R, err error) []byte {
 	if err == nil {
-		var encoded []byte
-		if encoded, err = c.marshal(field.AppendBool(b, false), result); err == nil {
-			return encoded, false
-		}
-		err = fmt.Errorf("the result %w", errNoEncoding)
+		return c.encode(field.AppendBool(b, false), result)
 	}
 	refusal, _ := errors.AsType[Refusal](err)
-	return append(field.AppendBytes(field.AppendBool(b, true), refusal), err.Error()...), true
+	return append(field.AppendBytes(field.AppendBool(b, true), refusal), err.Error()...)
 }
 
 func (c *codec[R]) decodeResult(data []byte, err error) (result R, _ error) {
@@ -99,18 +94,25 @@ func NewCommand[C, R any](s *Service, name string, handle func(*Tx, C) (R, error
 			if err != nil {
 				return nil, false, err
 			}
-			result, refusal := handle(&Tx{tx}, command)
-			if refusal == nil {
-				refusal = tx.Err()
-			}
+			var result R
+			var refusal error
+			var encoded []byte
+			refusingUnencodable(func() {
+				if result, refusal = handle(&Tx{tx}, command); refusal == nil {
+					refusal = tx.Err()
+				}
+				encoded = results.appendResult(tx.Buffer(), result, refusal)
+			}, func() {
+				tx.NeverApplyAgain()
+				refusal, encoded = errNoEncoding, results.appendResult(tx.Buffer(), result, errNoEncoding)
+			})
 			if tx.Count(counter); refusal != nil {
 				tx.Count(counter + 1)
 			}
-			encoded, refused := results.appendResult(tx.Buffer(), result, refusal)
 			if len(encoded) > MaxCallBytes {
-				encoded, refused = results.appendResult(tx.Buffer(), result, errResultTooLarge)
+				return results.appendResult(tx.Buffer(), result, errResultTooLarge), true, nil
 			}
-			return encoded, refused, nil
+			return encoded, refusal != nil, nil
 		},
 	})
 	return c
@@ -220,7 +222,9 @@ func NewQuery[Q, R any](s *Service, name string, handle func(View, Q) (R, error)
 			return nil, err
 		}
 		result, refusal := handle(queryView{v}, query)
-		encoded, _ := results.appendResult(make([]byte, 0, 48), result, refusal)
+		var encoded []byte
+		refusingUnencodable(func() { encoded = results.appendResult(make([]byte, 0, 48), result, refusal) },
+			func() { encoded = results.appendResult(nil, result, errNoEncoding) })
 		return encoded, nil
 	})
 	return &Query[Q, R]{name, queries, results}

@@ -56,9 +56,7 @@ func NewFeed[E any](s *Service, name string) *Feed[E] {
 
 // Publish adds an event of up to 4 MiB to the feed. A command that is refused publishes nothing, and nor does a retry.
 func (f *Feed[E]) Publish(tx *Tx, event E) {
-	if data, ok := f.events.encodeFor(tx, f.name, tx.tracedBuffer(), event); ok {
-		tx.tx.Publish(f.name, data)
-	}
+	tx.tx.Publish(f.name, f.events.encode(tx.tracedBuffer(), event))
 }
 
 // Follow calls handle with the events that a consumer has not handled yet. It returns when ctx ends, when handle

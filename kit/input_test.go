@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +53,22 @@ func TestACommandWithADateThatCannotBeStoredIsRefused(t *testing.T) {
 	_, err := count.Ask(t.Context(), box.Client(), "ada", milliseconds)
 	if kept := must(count.Ask(t.Context(), box.Client(), "ada", 0)).Unix(); kept != 0 || !errors.As(err, new(Refusal)) {
 		t.Fatalf("%d refused commands have had an effect, and as a query's result the date gives %v", kept, err)
+	}
+}
+
+// Version 0.1.0 does the same, so the two never hold different states.
+func TestAHandlerThatRecoversFromSuchADateDecidesTheOutcome(t *testing.T) {
+	s := &Service{Name: "dates"}
+	due := NewValue[time.Time](s, "due")
+	set := NewCommand(s, "set", func(tx *Tx, seconds int64) (result string, _ error) {
+		defer func() { result = fmt.Sprint(recover()) }()
+		due.Put(tx, time.Unix(seconds, 0))
+		return "", nil
+	})
+	box := NewSandbox(s, newYear)
+	defer box.Close()
+	if got, err := set.Do(t.Context(), box.Client(), "ada", "1", 1_900_000_000_000); !strings.HasPrefix(got, "kit: cbor: ") || err != nil {
+		t.Fatalf("the command gives %q, %v", got, err)
 	}
 }
 

@@ -79,9 +79,7 @@ func (t *Table[V]) decode(v View, data []byte) V {
 
 // Put stores a copy of a value under an id.
 func (t *Table[V]) Put(tx *Tx, id string, value V) {
-	if data, ok := t.values.encodeFor(tx, t.name, tx.tx.Buffer(), value); ok {
-		tx.tx.Put(t.name, id, data)
-	}
+	tx.tx.Put(t.name, id, t.values.encode(tx.tx.Buffer(), value))
 }
 
 // Delete deletes the value with an id, if there is one.
@@ -136,9 +134,7 @@ func NewMessage[M any](s *Service, name string, handle func(*Tx, M)) *Message[M]
 // before the command is answered. Between groups it takes one more commit, and waits as long as the other group is
 // down.
 func (m *Message[M]) Send(tx *Tx, to string, message M) {
-	if data, ok := m.messages.encodeFor(tx, m.name, tx.tracedBuffer(), message); ok {
-		tx.tx.Send(to, m.name, data)
-	}
+	tx.tx.Send(to, m.name, m.messages.encode(tx.tracedBuffer(), message))
 }
 
 // Timer is a kind of timer. Each key can have any number of them running, under different ids.

@@ -71,6 +71,8 @@ type Machine struct {
 	failure error
 	version uint64
 	durability
+	// mustSync is set by [Tx.NeverApplyAgain] until the end of the batch.
+	mustSync bool
 	// These are the amounts that this machine has last reported to the host's shared pools (memory.go).
 	cachedNoted, pendingNoted, keysNoted int
 
@@ -209,6 +211,14 @@ func (m *Machine) applyBatch(batch []*afloat.Command) (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	if m.mustSync {
+		if err := m.writeBackNow(); err != nil {
+			return err
+		} else if err := m.db.sync(); err != nil {
+			return err
+		}
+		m.mustSync = false
 	}
 	m.compact()
 	m.tendFilters()

@@ -128,11 +128,12 @@ func (tx *Tx) Level() uint16 { return tx.machine.level }
 // ID returns the idempotency key of the command that is running, or "" in any other handler.
 func (tx *Tx) ID() string { return tx.id }
 
-// Err is not nil once something could not be stored or sent, on any replica alike. The changes must not be kept then.
+// Err is not nil once something was too large to be stored or sent. The changes must not be kept then.
 func (tx *Tx) Err() error { return tx.err }
 
-// Reject sets [Tx.Err].
-func (tx *Tx) Reject(err error) { tx.err = err }
+// NeverApplyAgain has the state made durable before this entry is answered. It is for an entry at which version 0.1.0
+// stops, so that the host can go back to that version even after a crash.
+func (tx *Tx) NeverApplyAgain() { tx.machine.mustSync = true }
 
 // checkSize reports whether a row or message of this size is within MaxRowBytes. If it is not, checkSize sets tx.err.
 func (tx *Tx) checkSize(name string, bytes int) bool {
