@@ -70,7 +70,7 @@ func (c *Client) planRecoveryNow(ctx context.Context, group afloat.GroupID, dead
 		r.keepCopy()
 	}
 	r.sortHosts(p, best)
-	return r, cmp.Or(r.needless(s, views), r.checkNoRivals(ranked), s.declaredDead(r, dead), r.checkUnheard(best), r.checkNewest(ranked, best), r.checkNoMajority(ranked, best))
+	return r, cmp.Or(r.needless(s, views), r.checkNoRivals(ranked), s.declaredDead(r, dead), r.checkUnheard(best), r.checkNewest(ranked, best), r.checkNoMajority(ranked, best), s.checkClock(r.Survivor))
 }
 
 func (r *Recovery) keep(c *candidate) {

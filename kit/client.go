@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/internal/courier"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/move"
 	"github.com/afloat-raft/afloat/route"
@@ -26,11 +26,13 @@ const groupsAtOnce = 16
 type Client struct {
 	groups groups
 	admin  *fleet.Client // nil in a sandbox
-	// moves has the moved slots that the client has learned of from refusals. Concurrent calls may overwrite each
-	// other's updates, which only costs one more refusal.
-	moves  atomic.Pointer[route.Moves]
-	clocks groupClocks
-	lanes  sync.Map // laneID to *lane
+	// moves has the moved slots that the client has learned of, from refusals or by its scout. learning is held to
+	// change it.
+	moves    atomic.Pointer[knownMoves]
+	learning sync.Mutex
+	scout    courier.Scout
+	clocks   groupClocks
+	lanes    sync.Map // laneID to *lane
 }
 
 // groups is what a client needs of a [route.Client].
@@ -67,28 +69,24 @@ const minRefusedPause, maxRefusedPause = 2 * time.Millisecond, 250 * time.Millis
 // atKey sends a call to the group that serves a key, and returns its outcome. It follows the key's slot if that has
 // moved. It waits while no group serves the slot at the end of a move, or while the group's outbox is full, and retries
 // an attempt that was refused as late. If ctx ends meanwhile, the error matches gaveUp.
-func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp error, send func(afloat.GroupID) ([]byte, error)) ([]byte, error) {
+func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp error, send func(destination) ([]byte, error)) ([]byte, error) {
 	slot, wasLate := route.SlotOf(key), false
 	for waited := time.Duration(0); ; {
-		if known := c.moves.Load(); known != nil {
-			slots.Moves = *known
-		}
+		known := c.knownMoves()
+		slots.Moves = known.Moves
 		group := slots.GroupOf(slot)
-		outcome, err := state.Outcome(send(group))
+		outcome, err := state.Outcome(send(destination{group, known.generation}))
 		switch {
 		case err == nil:
 			return outcome, nil
 		case errors.Is(err, state.ErrElsewhere):
-			if learned := move.Learn(slots.Moves, group, outcome); !slices.Equal(learned, slots.Moves) {
-				c.moves.Store(&learned)
-				slots.Moves = learned
-			}
+			slots.Moves = c.learn(func(moves route.Moves) route.Moves { return move.Learn(moves, group, outcome) }).Moves
 		case errors.Is(err, state.ErrLate):
 			if !wasLate { // The first late attempt usually just tells the client the time, so retry at once.
 				wasLate = true
 				continue
 			}
-		case errors.Is(err, state.ErrPutOff):
+		case errors.Is(err, state.ErrPutOff) || errors.Is(err, errRerouted):
 			continue
 		case !errors.Is(err, state.ErrOutboxFull):
 			return outcome, err

@@ -244,3 +244,24 @@ func TestAMessageSentAfterARecoveryArrivesThoughTheClocksHaveGoneBack(t *testing
 		}
 	})
 }
+
+func TestAFleetWarnsOfWrongClocksAndIsNotRecoveredOnOne(t *testing.T) {
+	h := startHosts(t, 3, 1)
+	for _, host := range h.running {
+		must(h.run.Do(h.ctx, host.Client(), "key", "1", nil))
+		must(host.Agent().Host().Group(1).Now(h.ctx))
+	}
+	h.skew.Store(int64(200 * time.Hour))
+	h.await("status warns", func() bool {
+		must(h.run.Do(h.ctx, h.shop, "key", "1", nil))
+		return strings.Contains(fmt.Sprint(must(h.admin.Status(h.ctx)).Problems), "ahead of the fleet's time")
+	})
+	for _, host := range h.running {
+		check(t, host.Close())
+	}
+	h.start(1, h.Service)
+	plan := func() error { return errorOf(h.admin.PlanRecovery(h.ctx, fleet.DirectoryGroup, []afloat.HostID{2, 3})) }
+	h.await("the recovery is refused for the clock", func() bool { return strings.Contains(fmt.Sprint(plan()), "the clock of host 1") })
+	h.skew.Store(0)
+	h.await("the recovery can be planned", func() bool { return plan() == nil })
+}

@@ -161,13 +161,13 @@ func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, 
 	}
 	call.Payload, call.Keep = traced(ctx, call.Payload), min(call.Keep+limit, state.MaxKeep)
 	mayHaveRun, date := false, c.service.dateOf(id)
-	return c.results.decodeResult(client.atKey(ctx, slots, key, afloat.ErrUnknown, func(group afloat.GroupID) ([]byte, error) {
-		now := time.Now()
+	return c.results.decodeResult(client.atKey(ctx, slots, key, afloat.ErrUnknown, func(to destination) ([]byte, error) {
+		group, now := to.group, time.Now()
 		if now.Round(0).Sub(began) > limit { // The context does not count the time for which this machine was suspended.
 			return nil, fmt.Errorf("the call has lasted for %v: %w", limit, afloat.ErrUnknown)
 		}
 		call.Until = max(call.Until, date.bound(client.clocks.until(group, now, limit)))
-		answer, err := client.laneTo(laneID{group, c.level, at != nil}, slots).write(ctx, call.Command(slots))
+		answer, err := client.laneTo(laneID{group, c.level, at != nil}, slots).write(ctx, call.Command(slots), to.generation)
 		if at != nil {
 			*at = Position{group, answer.Index}
 		}
@@ -247,7 +247,7 @@ func (q *Query[Q, R]) ask(ctx context.Context, client *Client, key string, query
 	if err != nil {
 		return result, err
 	}
-	return q.results.decodeResult(client.atKey(ctx, slots, key, afloat.ErrNotApplied, func(group afloat.GroupID) ([]byte, error) {
-		return read(ctx, group, call.Query(slots))
+	return q.results.decodeResult(client.atKey(ctx, slots, key, afloat.ErrNotApplied, func(to destination) ([]byte, error) {
+		return unlessMoved(ctx, client, slots, to, func(ctx context.Context) ([]byte, error) { return read(ctx, to.group, call.Query(slots)) })
 	}))
 }

@@ -42,6 +42,8 @@ type hosts struct {
 	full atomic.Uint64
 	// scrubInterval is for the hosts that start from now on.
 	scrubInterval time.Duration
+	// skew is added to every host's wall clock.
+	skew atomic.Int64
 }
 
 func startHosts(t *testing.T, count, groups int) *hosts {
@@ -121,10 +123,12 @@ func (f fillingFile) WriteAt(p []byte, offset int64) (int, error) {
 func (h *hosts) start(id afloat.HostID, s *Service) {
 	files := fillingFS{disk.OS(), func() bool { return h.full.Load() == uint64(id) }}
 	host, err := Start(s, Storage{Dir: fmt.Sprint(h.dir, "/state-", id), CacheBytes: 1 << 10, FS: files},
-		afloat.Config{ID: id, Dir: fmt.Sprint(h.dir, "/store-", id), RuntimeDir: h.runtime, ScrubInterval: h.scrubInterval, Logger: slog.New(slog.DiscardHandler)}, fleet.Options{Cluster: h.cluster})
+		afloat.Config{ID: id, Dir: fmt.Sprint(h.dir, "/store-", id), RuntimeDir: h.runtime, ScrubInterval: h.scrubInterval, Clock: h.clock, Logger: slog.New(slog.DiscardHandler)}, fleet.Options{Cluster: h.cluster})
 	check(h.t, err)
 	h.running[id] = host
 }
+
+func (h *hosts) clock() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) }
 
 func (h *hosts) await(what string, condition func() bool) {
 	h.t.Helper()

@@ -35,7 +35,7 @@ type laneID struct {
 // lane batches a client's commands to one group.
 type lane struct {
 	laneID
-	groups groups
+	client *Client
 	slots  route.Map
 
 	mu sync.Mutex
@@ -52,6 +52,8 @@ type pack struct {
 	// commands has nil in place of a command whose caller gave up before the pack was sent.
 	commands [][]byte
 	bytes    int
+	// generation is that of the oldest moves by which any of the commands was routed.
+	generation uint64
 	// waiting counts the callers that have not given up. The last one to give up calls cancel, which is nil until the
 	// pack is sent.
 	waiting int
@@ -67,20 +69,21 @@ type pack struct {
 func (c *Client) laneTo(id laneID, slots route.Map) *lane {
 	found, known := c.lanes.Load(id)
 	if !known {
-		found, _ = c.lanes.LoadOrStore(id, &lane{laneID: id, groups: c.groups, slots: slots})
+		found, _ = c.lanes.LoadOrStore(id, &lane{laneID: id, client: c, slots: slots})
 	}
 	return found.(*lane) //nolint:forcetypeassert // nothing else is put there
 }
 
-// write commits a command's entry, by itself or in a batch, and returns that command's answer.
-func (l *lane) write(ctx context.Context, command []byte) (afloat.Result, error) {
+// write commits a command's entry, by itself or in a batch, and returns that command's answer. generation is that of
+// the moves by which the command was routed.
+func (l *lane) write(ctx context.Context, command []byte, generation uint64) (afloat.Result, error) {
 	if len(command) > packBytes { // It takes no turn, or large commands could keep the batch waiting for ever.
-		return l.send(ctx, command)
+		return l.send(ctx, command, generation)
 	}
-	p, place := l.join(command)
+	p, place := l.join(command, generation)
 	if p == nil {
 		defer l.ended(0)
-		return l.send(ctx, command)
+		return l.send(ctx, command, generation)
 	}
 	select {
 	case <-p.answered:
@@ -89,25 +92,27 @@ func (l *lane) write(ctx context.Context, command []byte) (afloat.Result, error)
 	}
 	switch {
 	case errors.Is(p.err, afloat.ErrInvalid): // The fault may be another command's.
-		return l.send(ctx, command)
+		return l.send(ctx, command, generation)
 	case p.err != nil:
 		return afloat.Result{}, p.err
 	}
 	return afloat.Result{Data: p.answers[place], Index: p.index}, nil
 }
 
-func (l *lane) send(ctx context.Context, entry []byte) (res afloat.Result, err error) {
+func (l *lane) send(ctx context.Context, entry []byte, generation uint64) (afloat.Result, error) {
 	req := afloat.Request{Command: entry, Level: l.level, Timed: true}
-	if l.indexed {
-		return l.groups.Do(ctx, l.group, req)
-	}
-	res.Data, err = l.groups.Write(ctx, l.group, req)
-	return res, err
+	return unlessMoved(ctx, l.client, l.slots, destination{l.group, generation}, func(ctx context.Context) (res afloat.Result, err error) {
+		if l.indexed {
+			return l.client.groups.Do(ctx, l.group, req)
+		}
+		res.Data, err = l.client.groups.Write(ctx, l.group, req)
+		return res, err
+	})
 }
 
 // join adds a command to the batch that is collecting, and returns the batch and the command's place in it. If it
 // returns nil instead, the caller must send the command itself, and then call l.ended.
-func (l *lane) join(command []byte) (_ *pack, place int) {
+func (l *lane) join(command []byte, generation uint64) (_ *pack, place int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.hasRoom() {
@@ -115,9 +120,10 @@ func (l *lane) join(command []byte) (_ *pack, place int) {
 		return nil, 0
 	}
 	if l.open == nil {
-		l.open = &pack{commands: make([][]byte, 0, 32), answered: make(chan struct{})}
+		l.open = &pack{commands: make([][]byte, 0, 32), answered: make(chan struct{}), generation: generation}
 	}
 	p := l.open
+	p.generation = min(p.generation, generation)
 	p.commands, p.bytes, p.waiting = append(p.commands, command), p.bytes+len(command), p.waiting+1
 	if len(p.commands) == packCommands || p.bytes >= packBytes {
 		l.sendOpen()
@@ -160,7 +166,7 @@ func (l *lane) sendOpen() {
 	l.open, l.underWay, l.packsUnderWay, p.cancel = nil, l.underWay+1, l.packsUnderWay+1, cancel
 	go func() {
 		defer cancel()
-		res, err := l.send(ctx, state.Pack(l.slots, p.commands))
+		res, err := l.send(ctx, state.Pack(l.slots, p.commands), p.generation)
 		l.ended(1)
 		if p.index, p.err = res.Index, err; err == nil {
 			p.answers, p.err = state.AnswersIn(res.Data, len(p.commands))

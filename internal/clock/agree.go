@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-var errTooFew = errors.New("no other host has told the time, so a wrong clock would go unnoticed; start another host, or retire the dead ones")
+var errTooFew = errors.New("no other host has told the time, so a wrong clock would go unnoticed; start another host, or set this one's clock if it has jumped")
 
 // Shown is what one host's two clocks show.
 type Shown struct {

@@ -17,6 +17,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -71,7 +72,8 @@ type Host struct {
 	timeout time.Duration
 	start   time.Time
 	seed    maphash.Seed
-	keeping sync.Once
+	// isKeeping is set once the goroutine that renews the time has been started.
+	isKeeping atomic.Bool
 
 	mu    sync.Mutex
 	peers map[backend.HostID]*peer
@@ -130,18 +132,27 @@ func (h *Host) Status() status.Clocks {
 	if off.MostAhead != 0 {
 		off.FollowsIn = max(h.offSince+patience-h.now(), 0)
 	}
+	if h.isKeeping.Load() && h.carried.time.IsZero() {
+		off.Unconfirmed = h.options.Wall().Round(0)
+	}
 	return off
 }
 
 // Keep has the host agree on the time now, and again every minute, until it stops. Further calls do nothing.
-func (h *Host) Keep() { h.keeping.Do(func() { go h.keep() }) }
+func (h *Host) Keep() {
+	if !h.isKeeping.Load() && !h.isKeeping.Swap(true) {
+		go h.keep()
+	}
+}
 
 func (h *Host) keep() {
 	for retry := h.timeout / asksPerTimeout; ; {
 		pause, panel := renewal, h.panel()
 		// Nobody waits for this time, so a few wall clocks need not settle it for all.
 		_, err := h.consult(panel, inquiry{leastWalls: (len(panel)+1)/2 + 1, hearsAll: true})
-		if err != nil {
+		if len(panel) == 0 {
+			pause = h.timeout
+		} else if err != nil {
 			pause, retry = retry, min(2*retry, 8*h.timeout)
 		} else if retry = h.timeout; h.Status() != (status.Clocks{}) {
 			pause = 2 * h.timeout // Status should soon show that the clocks have been put right.
@@ -170,9 +181,18 @@ func (h *Host) timeFor(voters []backend.HostID) (agreement, error) {
 	h.Keep()
 	asked := slices.Compact(slices.Sorted(slices.Values(append(h.panel(), voters...))))
 	if len(asked) == 0 { // This host is the whole cluster. No other has confirmed its time, so it does not carry it.
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.off = status.Clocks{}
 		return agreement{h.options.Wall().Round(0).UTC(), h.now()}, nil
 	}
-	return h.consult(asked, inquiry{soleVoter: len(voters) == 0})
+	agreed, err := h.consult(asked, inquiry{soleVoter: len(voters) == 0, asksAll: len(voters) == 0 && len(h.options.Peers()) <= panelSize})
+	if err != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.off.NoTime = err.Error()
+	}
+	return agreed, err
 }
 
 // inquiry says which answers are enough for a time.
@@ -183,6 +203,8 @@ type inquiry struct {
 	hearsAll bool
 	// soleVoter lets this host do without any answer, if its own two clocks agree.
 	soleVoter bool
+	// asksAll means that the cluster has no host besides those that are asked.
+	asksAll bool
 }
 
 // consult asks some peers until their answers yield a time, for two election timeouts at most.
@@ -250,6 +272,10 @@ func (h *Host) decide(answers tally, awaited int, q inquiry, now time.Duration) 
 	switch {
 	case agreed.IsZero() && (awaited > 0 || heard < q.leastWalls): // A host that carries the time may yet answer.
 		return agreed, errTooFew
+	case heard == 1 && q.soleVoter && q.asksAll && h.carried.time.IsZero():
+		// This host is all that is left of its cluster, and its wall clock the only evidence. It does not carry that time.
+		h.off.NoTime = ""
+		return answers.hosts[0].Wall.UTC(), nil
 	case agreed.IsZero():
 		if agreed, err = answers.ofWalls(); err != nil {
 			return agreed, err
@@ -264,7 +290,7 @@ func (h *Host) decide(answers tally, awaited int, q inquiry, now time.Duration) 
 	if awaited == 0 {
 		agreed = h.judgeWalls(answers, agreed, now)
 	}
-	h.carried = agreement{agreed.UTC(), now}
+	h.carried, h.off.NoTime = agreement{agreed.UTC(), now}, ""
 	return h.carried.time, nil
 }
 

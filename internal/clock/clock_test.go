@@ -178,6 +178,22 @@ func TestOnlyASoleVoterWhoseTwoClocksAgreeDoesWithoutOtherHosts(t *testing.T) {
 	})
 }
 
+func TestASoleVoterThatIsAllThatIsLeftUsesItsWallClockButTeachesItToNobody(t *testing.T) {
+	for size, isServed := range map[int]bool{3: true, panelSize + 2: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, size)
+			for id := range size {
+				c.stop(id)
+			}
+			c.start(0)
+			_, err := c.get(0).timeFor(nil)
+			if st := c.get(0).Status(); (err == nil) != isServed || (st.NoTime == "") != isServed || st.Unconfirmed.IsZero() || !c.get(0).Tell().Carried.IsZero() {
+				t.Fatalf("the last of %d hosts gets %v, and its status is %+v", size, err, st)
+			}
+		})
+	}
+}
+
 // Any wall clocks jump, for under an hour. Meanwhile one host at a time is down, restarts, or has its monotonic clock jump.
 func TestTheTimeStaysRightAndAvailableAmidShortJumpsAndOneOtherFault(t *testing.T) {
 	for seed := range uint64(30) {

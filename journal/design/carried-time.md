@@ -25,10 +25,14 @@ The code is in `internal/clock`, and [the internals](../../docs/internals/groups
 
 The sketch also deleted the check of the level, and a group's own cache. Both stay: beside hosts of 0.0.6, which tell no time, a timed write must get `ErrLevel`, and not wait. The voters are still asked, since a host may reach them and none of the six that it has picked.
 
+The first version refused timed writes on any sole voter that carried no time and reached no other host. The lone survivor of three hosts then took no payment until a new host had joined, which a test and a tester's script both showed.
+Such a host now uses its wall clock, as a cluster of one does, and `afloat group recover` holds that clock against the operator's. In a cluster of over seven hosts it still refuses, since it has not asked them all, and is more likely cut off than alone.
+
 ## What no rule can mend
 
 - With nobody carrying the time, most wall clocks that are wrong look like a long blackout. The same holds if the only carrier's time is confirmed by no other clock, since its monotonic clock may have stood still.
 - Wall clocks that insist must win in the end, or a time that was wrong once would stay wrong for ever. The hour is a choice.
+- A sole voter that has restarted, and hears nobody, has one clock. It cannot tell whether the others are dead or cut off.
 - Two restarted hosts whose clocks disagree, beside a dead one, cannot know which is right.
 
 In a fleet of over seven hosts, each host asks a sample. If a whole zone's clocks are wrong at a cold start, some host's sample can have a wrong majority. That was reasoned, and not run.

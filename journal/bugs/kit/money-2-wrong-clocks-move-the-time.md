@@ -13,8 +13,8 @@
 
 **The fix.** [Hosts carry the agreed time](../../design/carried-time.md), and ask other hosts besides the voters.
 
-**What is left.** Most clocks that are wrong for over an hour, against status's warning, or while no host carries the time, still move it. After a restart of both survivors, one wrong clock beside one dead host still stops timed writes. The design says why no rule can mend either.
+**What is left.** Most clocks that are wrong for over an hour, against status's warning, or while no host carries the time, still move it. After a restart of both survivors, one wrong clock beside one dead host still stops timed writes. A restarted sole voter that is cut off from the rest of a small cluster trusts its wall clock. The design says why no rule can mend these.
 
-**The cost.** An idle kit host asks up to six others once a minute. A cold start beside a dead host waits two election timeouts. A restarted sole voter that reaches no other host refuses timed writes.
+**The cost.** An idle kit host asks up to six others once a minute. A cold start beside a dead host waits two election timeouts. In a cluster of over seven hosts, a restarted sole voter that reaches no other host refuses timed writes.
 
 **The tests.** `TestAShortJumpOfEveryClockDoesNotMoveTheTime`, `TestOneWrongClockBesideOneDeadHostStopsNoTimedWrite`, `TestASoleVotersWrongClockDoesNotMoveTheTime`, and those of `internal/clock`.

@@ -36,6 +36,7 @@ const (
 
 // Fleet is the courier's access to the service's groups.
 type Fleet interface {
+	Replicas
 	Map(context.Context) (route.Map, error)
 	Write(context.Context, afloat.GroupID, afloat.Request) ([]byte, error)
 	// Now returns the current time of a group that has a replica on this host: see [afloat.Group.Now].
@@ -49,6 +50,7 @@ type Courier struct {
 	log      *slog.Logger
 	running  sync.WaitGroup
 	complain rate.Sometimes
+	scout    Scout
 
 	// mu guards the fields below, and every source, lane and destination.
 	mu sync.Mutex

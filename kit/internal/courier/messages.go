@@ -9,6 +9,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
 )
 
 const (
@@ -229,7 +230,9 @@ func (c *Courier) deliver(to afloat.GroupID, lanes []*lane) {
 			result, err = write(true)
 		}
 		if refusal, err := state.Outcome(result, err); errors.Is(err, state.ErrElsewhere) {
-			c.learn(to, refusal)
+			c.learn(func(known route.Moves) route.Moves { return move.Learn(known, to, refusal) })
+		} else if err != nil && ctx.Err() != nil && c.ctx.Err() == nil {
+			c.learn(c.scout.Moves(c.ctx, c.fleet, slots, to).Merge)
 		}
 		cut, err = state.Number(result, err)
 		return err
@@ -259,12 +262,12 @@ func (c *Courier) slotsOf(group afloat.GroupID) state.SlotSet {
 	return set
 }
 
-// learn updates the map of slots from a group's refusal of a delivery. If slots have moved, it rebuilds the state of
+// learn replaces the known moves by what update makes of them. If slots have moved, it rebuilds the state of
 // every sending group, so that all messages are queued again for their new receivers.
-func (c *Courier) learn(refuser afloat.GroupID, refusal []byte) {
+func (c *Courier) learn(update func(route.Moves) route.Moves) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	moves := move.Learn(c.slots.Moves, refuser, refusal)
+	moves := update(c.slots.Moves)
 	if slices.Equal(moves, c.slots.Moves) {
 		return
 	}
