@@ -109,6 +109,18 @@ func ReadClusterID(o Options) (uint64, error) {
 	return s.ClusterID(), s.release()
 }
 
+// Boot returns the random id that the store drew when it was started. Every release records a new one at each start.
+func (s *Store) Boot() uint64 { return s.current().Boot }
+
+// ReadBoot is [Store.Boot] for the last start of a stopped store. It opens no backend.
+func ReadBoot(o Options) (uint64, error) {
+	s, err := begin(o, false, func(*Store) error { return nil })
+	if err != nil {
+		return 0, err
+	}
+	return s.Boot(), s.release()
+}
+
 // WriteNote is [Store.SaveNote] for a stopped store.
 func WriteNote(o Options, name string, data []byte) error {
 	s, err := begin(o, false, func(*Store) error { return nil })
