@@ -164,6 +164,7 @@ func (r *replica) voidSnapshot(d *divergence, place *background.Place) {
 		r.shard.afterSync(func() {
 			r.shard.config.Logger.Warn("the diverged replica's snapshot has been voided", "group", r.group, "room_for_a_copy", keepsCopy, "copy", path)
 			d.stage, r.busy, r.mustClose = voided, false, true
+			r.reopenAt = min(r.reopenAt, r.shard.host.Now) // The state on which the machine may have failed is gone.
 			r.shard.touch(r)
 		})
 	})
