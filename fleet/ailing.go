@@ -236,6 +236,8 @@ func (s *survey) spareAmongAiling(host afloat.HostID, p Placement, strict error)
 		return fmt.Errorf("%w, and %w", strict, errLastMajority)
 	case len(left) <= len(lead.Voters)/2, fit == 0 && !s.givenUp(host, p.Group):
 		return strict
+	case s.keepsTrusted(host, p.Group, lead.Voters) != nil && !s.givenUp(host, p.Group):
+		return strict
 	case lead.isMajority(s.withRoom(lead.Voters)): // otherwise the group cannot take writes even with this host
 		return s.commitsWithout(host, lead, left)
 	}

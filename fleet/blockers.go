@@ -33,6 +33,14 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 	}
 	hosts := slices.Concat(p.Waves...)
 	s = s.foreseeing(c)
+	if c.action == actionForward || c.action == actionBack { // The hosts on probation go first, which ends it.
+		for _, id := range hosts {
+			if r := s.reports[id]; r != nil && r.OnProbation {
+				compared := *r
+				compared.Trust, compared.Withheld, s.reports[id] = &Trust{Admitted: true}, nil, &compared
+			}
+		}
+	}
 	note(replicaID{}, s.equipped(p, r))
 	if s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own) {
 		note(replicaID{group: DirectoryGroup}, fmt.Errorf("the directory has no leader (%s); start its hosts, with their volumes", listed("host", s.dir.Own.Hosts)))
@@ -79,7 +87,7 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 				// Replicas that have long been unhealthy are restarted first, and the group is checked after they are
 				// repaired.
 			default:
-				note(about, cmp.Or(s.threat(commands, one), s.spare(id, one)))
+				note(about, cmp.Or(s.threat(commands, one), s.spare(id, one), s.spareForProbation(c, id, one)))
 			}
 		}
 	}

@@ -35,15 +35,15 @@ type ReplicaChecksum struct {
 	// the host's release and build, or "" on version 0.0.6.
 	ByKind bool   `json:"by_kind,omitempty"`
 	Build  string `json:"build,omitempty"`
-	// OnProbation means that the host runs a build whose states are not yet verified, so that it neither leads nor
-	// answers from them. See [Report.OnProbation].
+	// OnProbation means that the host's build is not admitted, so that it neither leads nor answers. Inherited means
+	// that the build is admitted, but this replica has not matched since the build took over the store.
 	OnProbation bool `json:"on_probation,omitempty"`
+	Inherited   bool `json:"inherited,omitempty"`
+	// Disputed means that the replica is in a dispute, in which it is unknown which of the group's states is right.
+	Disputed bool `json:"disputed,omitempty"`
 	// Returned means that the host was rolled back from another build, and may hold a state which that build
 	// computed.
 	Returned bool `json:"returned,omitempty"`
-	// Inherited means that the host was rolled back from a build whose states never passed a comparison on that host,
-	// and that some of its replicas have not been compared since.
-	Inherited bool `json:"inherited,omitempty"`
 	// Original means that the replica is known to have received no snapshot from a peer during the open rollout.
 	// Teacher is a peer from which it has received one.
 	Original bool          `json:"original,omitempty"`
@@ -282,12 +282,13 @@ func (a *Agent) serveChecksum(r *http.Request) (any, error) {
 		err = fmt.Errorf("%w; if its state is large, give a longer patience: %w", errSlow, err)
 	}
 	answer := markedChecksum{ReplicaChecksum: ReplicaChecksum{Host: a.self.ID, Index: req.Index, Checksum: hex.EncodeToString(sum.State[:]), ByKind: sum.ByKind}}
-	answer.Build, answer.OnProbation, answer.Waived = a.identity, a.probation.on.Load(), a.isWaived()
-	answer.Returned = a.probation.touched.Load()
+	record := a.probation.read()
+	answer.Build, answer.Waived, answer.Returned = a.identity, record.Waived, record.Returned
+	answer.OnProbation, answer.Inherited = !record.Admitted && req.Group != DirectoryGroup, record.Admitted && !record.covers(req.Group)
+	answer.Disputed = slices.Contains(a.disputes.read(), req.Group)
 	if st, err := g.Status(ctx); err == nil {
 		answer.Original, answer.Teacher = a.lineage.of(&st)
-		answer.Inherited = a.probation.inherits && st.OnProbation
-		answer.Varies = slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == st.Kind && k.SnapshotsVary })
+		answer.Varies = a.declaresVaryingSnapshots(st.Kind)
 	}
 	if query := r.URL.Query(); query.Has("results_from") {
 		from, _ := strconv.ParseUint(query.Get("results_from"), 10, 64) // Without a number it means all.

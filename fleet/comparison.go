@@ -34,8 +34,12 @@ type comparison struct {
 	scattered bool
 	// doubtful means that a replica was busy with a snapshot, and that its checksum might have changed the verdict.
 	doubtful bool
-	// complete means that every member has taken part.
-	complete bool
+	// participants counts the replicas that were compared. complete means that every member has taken part.
+	participants int
+	complete     bool
+	// varies means that a replica declares [afloat.Kind.SnapshotsVary], so that only results were compared. contested
+	// means that a replica is in a dispute.
+	varies, contested bool
 	// entries is how many log entries the replica of the host under test has applied commands from since it started.
 	entries uint64
 }
@@ -159,7 +163,7 @@ func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) 
 		return nil, err
 	}
 	result := &comparison{group: p.Group, kind: lead.Kind, index: answers[0].Index, panel: panel{
-		voters: lead.Voters, builds: map[afloat.HostID]string{}, ends: cmp.Or(c.known.Load(), &Directory{}).Rollout, returned: slices.Clone(c.returned),
+		voters: lead.Voters, builds: map[afloat.HostID]string{}, ends: c.known.Load().rolloutWithBuilds(), returned: slices.Clone(c.returned),
 		teachers: map[afloat.HostID]afloat.HostID{},
 	}}
 	var sums []markedChecksum
@@ -185,9 +189,11 @@ func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) 
 		return nil, final(errAlone)
 	}
 	sums = slices.DeleteFunc(sums, func(sum markedChecksum) bool { return sum.Waived != answers[0].Waived })
+	result.participants = len(sums)
 	result.trails = sharedTrails(sums)
 	result.state, result.results = result.judgeStates(sums), result.judgeResults(result.trails)
-	if slices.ContainsFunc(sums, func(sum markedChecksum) bool { return sum.Varies }) {
+	result.contested = slices.ContainsFunc(sums, func(sum markedChecksum) bool { return sum.Disputed })
+	if result.varies = slices.ContainsFunc(sums, func(sum markedChecksum) bool { return sum.Varies }); result.varies {
 		result.state = verdict{agreement: incomparable}
 	}
 	result.scattered = result.state.agreement == incomparable && result.trustedBuildDiffers(sums)

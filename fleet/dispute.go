@@ -25,10 +25,9 @@ const disputedNote = "disputed"
 // wrong. A member that comes back may decide that.
 const disputePause = 10 * time.Second
 
-// disputes has the groups whose replicas on this host differ from their peers, where it is unknown which are wrong. The
-// lock is held while the list changes.
+// disputes has the groups whose replicas on this host differ from their peers, where it is unknown which are wrong.
+// The lock of [hostProbation] is held while the list changes.
 type disputes struct {
-	longLock
 	groups atomic.Pointer[[]afloat.GroupID]
 }
 
@@ -39,7 +38,7 @@ func (d *disputes) read() []afloat.GroupID { return *d.groups.Load() }
 // others are untouched by the new build. So a faulty canary does not stop the replicas of the old build.
 func (c *comparison) inDispute() []afloat.HostID {
 	v := c.worst()
-	if v.agreement != disputed || len(except(v.dissenters, c.unpassed...)) == 0 && !slices.ContainsFunc(v.reference, c.isTouched) {
+	if v.agreement != disputed || len(except(v.dissenters, c.unpassed...)) == 0 && (c.ends == nil || !slices.ContainsFunc(v.reference, c.isTouched)) {
 		return nil
 	}
 	return sortedKeys(c.builds)
@@ -59,8 +58,8 @@ func (a *Agent) loadDisputes() {
 // withhold, if on is true, keeps this host's replicas of the groups from answering clients, and records that they may
 // be wrong. If on is false, it undoes both.
 func (a *Agent) withhold(ctx context.Context, on bool, groups ...afloat.GroupID) error {
-	a.disputes.Lock()
-	defer a.disputes.Unlock()
+	a.probation.Lock()
+	defer a.probation.Unlock()
 	before := a.disputes.read()
 	list := slices.DeleteFunc(slices.Clone(before), func(g afloat.GroupID) bool { return slices.Contains(groups, g) })
 	if on {
@@ -70,7 +69,7 @@ func (a *Agent) withhold(ctx context.Context, on bool, groups ...afloat.GroupID)
 		return nil
 	}
 	for _, group := range groups {
-		if err := a.host.Group(group).SetProbation(ctx, on); err != nil && !errors.Is(err, afloat.ErrNoReplica) {
+		if err := a.applyProbation(ctx, a.probation.read().Trust, list, group); err != nil {
 			return err
 		}
 	}

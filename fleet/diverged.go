@@ -80,7 +80,7 @@ func (a *Agent) recordDifference(ctx context.Context, differ bool, groups ...afl
 	}
 	for _, group := range groups {
 		g, _ := a.host.Group(group).Status(ctx) // if this fails, the difference counts
-		if differ && !slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == g.Kind && k.SnapshotsVary }) {
+		if differ && !a.declaresVaryingSnapshots(g.Kind) {
 			record = append(record, group)
 			a.log.Error("the replicas of a group differ; see afloat status", "group", group)
 		}

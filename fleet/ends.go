@@ -214,7 +214,8 @@ func (s *survey) forwardEnds(goal Goal, open *Ends) *Ends {
 	case goal.anyBuild() == open.To.anyBuild() && s.allRun(goal): // the same goal, except that it may now name the build
 	case arrived && goal != open.To:
 		return s.newEnds(goal, open.To)
-	case open.Stage == WentBack && (goal != open.To || !s.allRun(goal)):
+	case open.Stage == WentBack && (goal != open.To || !s.allRun(goal)),
+		open.start(mostHosts).build() == "" && s.countAt(open.From) == len(s.present()): // a rollback of the cluster file's rollout has recorded no builds
 		return s.newEnds(goal, open.From)
 	}
 	next := open.at(GoingForward)

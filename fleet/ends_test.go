@@ -207,6 +207,7 @@ func TestNeitherAPlainForwardNorACommitDowngradesAHost(t *testing.T) {
 		f.mustFail(f.Commit(f.ctx, Rollout{}), ErrRefused, "host 2")
 
 		f.reboot(2, "v2")
+		f.awaitHealth() // Its replicas have yet to match.
 		f.must(f.Commit(f.ctx, Rollout{}))
 		f.reboot(2, "v3")
 		f.mustFail(f.Forward(f.ctx, Rollout{}), ErrRefused, "host 2 runs v3")

@@ -170,8 +170,8 @@ func (s *survey) comparisonNotices() (notices []string) {
 		}
 	}
 	if len(onProbation) > 0 {
-		notices = append(notices, fmt.Sprintf("on probation, and leading nothing until `afloat rollout forward` has compared its replicas: %s; "+
-			"if a group waits for a state that no other host can give, see `afloat host end-probation`", listed("host", onProbation)))
+		notices = append(notices, fmt.Sprintf("on probation, and leading no group until its replicas have been compared: %s; %s",
+			listed("host", onProbation), s.probationAdvice(onProbation[0])))
 	}
 	if len(uncompared) > 0 {
 		notices = append(notices, fmt.Sprintf("could not be compared: %s; replicas of one build give different snapshots or results there, or only one build has a Kind.Checksum",

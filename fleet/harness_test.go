@@ -81,6 +81,7 @@ type testFleet struct {
 	amend   func(*afloat.Kind) // unless nil, it changes every host's counters
 	// amendRelease changes the counters of some releases.
 	amendRelease map[string]func(*afloat.Kind)
+	wires        *wires // unless nil, it can cut hosts' Raft links
 
 	mu         sync.Mutex
 	agents     map[afloat.HostID]*Agent
@@ -226,6 +227,9 @@ func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
 		if f.deaf.Load() {
 			c.Release.Dialects = c.Release.Dialects[1:]
 		}
+	}
+	if f.wires != nil {
+		c.Dial = f.wires.dialer(id)
 	}
 	c.Release.Name, c.Kinds = release, []afloat.Kind{kind}
 	return c

@@ -262,7 +262,7 @@ func (s *survey) healingNotices() (notices []string) {
 func (a *Agent) wantsShare() bool {
 	e := a.edition.Load()
 	placed := len(e.held)+len(e.dir.ReadOnly[a.self.ID]) > 0
-	if !e.founded || placed || a.options.Spare || len(a.options.Cluster.Placement.Groups) > 0 || a.probation.on.Load() {
+	if !e.founded || placed || a.options.Spare || len(a.options.Cluster.Placement.Groups) > 0 || a.awaitsController(e.dir) {
 		return false
 	}
 	st, err := a.host.Status(a.ctx)

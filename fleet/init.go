@@ -216,6 +216,11 @@ func (a *Agent) joinNew(ctx context.Context, o order) error {
 	if err := a.host.Join(o.ClusterID); err != nil {
 		return err
 	}
+	if a.newest().Version == 0 { // A cluster has no other build to compare its first one with.
+		if err := a.admitBuild(ctx, false, noGroup); err != nil {
+			return err
+		}
+	}
 	return a.host.Accept(ctx)
 }
 

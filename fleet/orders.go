@@ -57,6 +57,8 @@ type order struct {
 	From     []afloat.HostID `json:"from,omitzero"`
 	Waived   bool            `json:"waived,omitzero"`
 	Findings Findings        `json:"findings,omitzero"`
+	// Matched lists the replicas whose probation a controller ends. It is nil if the controller is of version 0.1.0.
+	Matched []afloat.GroupID `json:"matched,omitzero"`
 }
 
 type action func(context.Context, order) error
@@ -116,12 +118,13 @@ func (a *Agent) mountOrders() {
 			return a.host.RecoverEmpty(ctx, DirectoryGroup, directoryKind, o.Incarnation)
 		},
 
-		"group/set-aside": a.obeySetAside,
-		"group/refill":    func(ctx context.Context, o order) error { return a.host.Group(o.Group).Refill(ctx, o.From...) },
-		"group/withhold":  a.obeyWithhold(true),
-		"group/trust":     a.obeyWithhold(false),
-		"probation/end":   a.endProbation,
-		"findings":        a.takeFindings,
+		"group/set-aside":    a.obeySetAside,
+		"group/refill":       func(ctx context.Context, o order) error { return a.host.Group(o.Group).Refill(ctx, o.From...) },
+		"group/withhold":     a.obeyWithhold(true),
+		"group/trust":        a.obeyWithhold(false),
+		"probation/end":      a.endProbation,
+		"probation/bequeath": a.bequeathTrust,
+		"findings":           a.takeFindings,
 	} {
 		mount(path, a.fenced(act))
 	}

@@ -22,10 +22,8 @@ const (
 	patrolIdleFactor = 500
 )
 
-// patrol first compares any replicas that an unverified build left on this host, and then keeps comparing the replicas
-// of the groups that this host leads, until the agent stops.
+// patrol keeps comparing the replicas of the groups that this host leads, until the agent stops.
 func (a *Agent) patrol() {
-	a.checkInheritedState()
 	interval := cmp.Or(a.options.CompareInterval, defaultCompareInterval)
 	if interval < 0 {
 		return
@@ -61,7 +59,7 @@ const (
 	onPatrol occasion = iota // The host also asks the other diverged replicas to compare the group.
 	forAPeer
 	forAPeersRecord // A peer has added the group to its record of differing groups, or removed it.
-	forInheritedState
+	forProbation    // The replica has yet to match: see matching.go.
 )
 
 // promisesEqualBytes reports whether a type of state machine declares that equal states give equal checksums. Without
@@ -70,18 +68,34 @@ func (a *Agent) promisesEqualBytes(kind string) bool {
 	return slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == kind && (k.EqualSnapshots || k.Checksum != nil) })
 }
 
+func (a *Agent) declaresVaryingSnapshots(kind string) bool {
+	return slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == kind && k.SnapshotsVary })
+}
+
+// ownComparer returns a comparer for this host's replicas. It leaves out the other hosts whose builds are not admitted,
+// since a controller may have been told not to compare them.
+func (a *Agent) ownComparer() *comparer {
+	comparer := a.client.comparerFor(a.self.ID)
+	comparer.skipsProbation = true
+	return comparer
+}
+
 // compareOwn compares one of this host's groups, and quarantines its own replica if that has diverged. It returns no
-// comparison if the replica is already quarantined. Hosts on probation are left to the controller, which may have been
-// told not to compare them.
+// comparison if the replica is already quarantined, or if the host waits for a controller to compare it.
 func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasion) (*comparison, error) {
+	if a.awaitsController(a.newest()) {
+		return nil, nil //nolint:nilnil // as for a quarantined replica
+	}
+	return a.compareOwnBy(ctx, a.ownComparer(), group, why)
+}
+
+func (a *Agent) compareOwnBy(ctx context.Context, comparer *comparer, group afloat.GroupID, why occasion) (*comparison, error) {
 	own, orders := a.host.Group(group), a.setAsideOrders.Load()
 	st, err := own.Status(ctx)
-	if err != nil || st.Diverged != "" || a.probation.on.Load() {
+	if err != nil || st.Diverged != "" {
 		return nil, err
 	}
 	view := briefly(&st)
-	comparer := a.client.comparerFor(a.self.ID)
-	comparer.skipsProbation = true
 	c, err := comparer.compare(ctx, Placement{Group: group, Hosts: view.members()}, &view)
 	if err != nil {
 		return nil, err
@@ -89,9 +103,9 @@ func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasi
 	if a.setAsideOrders.Load() != orders {
 		return nil, fmt.Errorf("host %d was told to set a replica aside meanwhile, so the state that it has compared may be gone", a.self.ID)
 	}
-	// A difference in a state that an unverified build left behind is never put down to chance. Rebuilding that replica
-	// from a peer costs little, and such a state may itself be why another group's replicas differ.
-	if why != forInheritedState {
+	// A difference in a state that has yet to match is never put down to chance. Rebuilding that replica from a peer
+	// costs little, and such a state may itself be why another group's replicas differ.
+	if why != forProbation {
 		if a.findings.discountChance(c); c.state.agreement > incomparable && !a.promisesEqualBytes(c.kind) {
 			c.state = verdict{agreement: incomparable}
 		}

@@ -3,156 +3,276 @@ package fleet
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"sync/atomic"
 
 	"github.com/afloat-raft/afloat"
 )
 
-// A host that starts on a new build during a forward rollout is on probation ([afloat.Config.Probation]) until the
-// controller has compared its replicas with those of other hosts. The host derives this from the directory before it
-// starts any replica, so a probation survives a crash or a lost disk. The store records that the probation has ended.
-// If that record is lost, replicas whose state machine files remain are rebuilt from their peers. The directory's group
-// is exempt, since the controller depends on it.
+// A replica leads, answers or hands out its state only on two pieces of evidence. Its build must have been admitted on
+// its host (admission.go), and its state must have matched a trusted replica's since that build took over the store
+// (matching.go). Until then it is on probation ([afloat.Config.Probation]). A replica that is created on an admitted
+// host needs no match, since only trusted replicas fill it. The directory's group is exempt, since the controller
+// depends on it.
+//
+// This file keeps that evidence in a note in the store. The note names the start that wrote it, so any other build that
+// runs on the store voids it, even one that knows nothing of probation. A lost or void note means no evidence.
 
-// probationNote is the key under which the store records whether this build's replicas have been compared with their
-// peers, and may therefore lead and answer.
+// probationNote is the key under which the store keeps its [probationRecord].
 const probationNote = "probation"
 
-// probationRecord says whether a new build on this host has passed its probation, in which it votes, but neither leads
-// nor answers until its states have been compared with the old build's.
-type probationRecord struct {
-	Build  string `json:"build"`
-	Passed bool   `json:"passed,omitempty"`
-	// Waived means that the operator has asked for this build not to be compared with the old one.
+// Trust is a host's evidence that its replicas may lead and answer.
+type Trust struct {
+	// Admitted means that the host's build is trusted to run commands. Until then all of its replicas are on probation.
+	Admitted bool `json:"admitted,omitempty"`
+	// Unmatched lists, in order, the groups whose replicas on an admitted host have yet to match a trusted replica.
+	Unmatched []afloat.GroupID `json:"unmatched,omitempty"`
+	// Waived means that the operator has asked for this build not to be compared in the open rollout.
 	Waived bool `json:"waived,omitempty"`
-	// Withdrawn means that the rollout is being rolled back, so this record does not count in a later rollout. The new
-	// build sets it, because the old build would not.
-	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
-// hostProbation is the agent's in-memory state of its host's probation: the time in which a new build neither leads nor
-// answers, since its states are not yet verified.
+// covers reports whether the evidence lets the host's replica of a group lead and answer.
+func (t Trust) covers(group afloat.GroupID) bool {
+	_, unmatched := slices.BinarySearch(t.Unmatched, group)
+	return group == DirectoryGroup || t.Admitted && !unmatched
+}
+
+func (t Trust) isComplete() bool { return t.Admitted && len(t.Unmatched) == 0 }
+
+// probationRecord is the stored form of a host's [Trust].
+type probationRecord struct {
+	Trust
+	// Build, Start and Cluster say which build wrote the record, in which start of the store
+	// ([afloat.Storage.StartID]), and under which cluster id.
+	Build   string           `json:"build"`
+	Start   uint64           `json:"start,string,omitempty"`
+	Cluster afloat.ClusterID `json:"cluster,omitzero"`
+	// Passed repeats that the evidence is complete. Version 0.1.0 reads it to decide whether to check the states that
+	// it takes over.
+	Passed bool `json:"passed,omitempty"`
+	// Stage is the stage of the open rollout when the host last saw the directory.
+	Stage Stage `json:"stage,omitempty"`
+	// Returned means that a new build may have been admitted here earlier in the open rollout, so that the states may
+	// come from that build, whichever runs now.
+	Returned bool `json:"returned,omitempty"`
+	// Heir is the build to which a rollback is about to return the host, and which may keep this evidence.
+	Heir string `json:"heir,omitempty"`
+}
+
+// servedNewBuild reports whether the record may be that of a new build which was admitted on a host. dir may be nil.
+func (r probationRecord) servedNewBuild(dir *Directory, host afloat.HostID) bool {
+	return (r.Admitted || r.Passed) && (dir == nil || dir.Version == 0 || dir.Rollout.isNewBuild(host, r.Build))
+}
+
+// hostProbation holds the host's evidence while it runs.
 type hostProbation struct {
-	on atomic.Bool
-	// inherits means that the previous build on this host left states that were never compared with their peers: see
-	// inherited_state.go.
-	inherits bool
-	// touched means that another build has run on this host during the open rollout. wentBack means that this process
-	// has seen that rollout rolled back.
-	touched  atomic.Bool
-	wentBack bool
+	// The lock is held while the record or the list of disputes changes, and while the replicas are told so.
+	longLock
+	record atomic.Pointer[probationRecord]
+	saved  probationRecord // what the store has
 	// kinds names the application's state machine types, without the fleet directory's.
 	kinds []string
-	// startedBlind means that the host started without a directory, as after a restore of the whole fleet. The host
-	// routes no clients until it has a directory, so it is safe to begin the probation only then.
-	startedBlind bool
-	// since is the revision of the fleet directory at which the probation began. An older revision cannot end the
-	// probation.
-	since revision
-	// record is the stored record for this build, or zero if there is none. The lock is held while the record is saved.
-	longLock
-	record probationRecord
+	// news wakes [Agent.keepEarningTrust].
+	news chan struct{}
+	// unlisted means that a controller has admitted the build without saying which replicas it found to match.
+	unlisted atomic.Bool
 }
 
-// isNewBuild reports whether a host began the open rollout on a build other than identity. It may be called on nil. It
-// is false if no build was recorded: a controller of version 0.0.4 records none, and would never end a probation.
-func (e *Ends) isNewBuild(id afloat.HostID, identity string) bool {
-	return e != nil && e.start(id).build() != "" && e.start(id).build() != identity
+func (p *hostProbation) read() probationRecord { return *p.record.Load() }
+
+// readProbation returns a stopped store's record, which is zero if it has none. current means that no start has
+// followed the one that wrote it.
+func readProbation(c afloat.Config) (record probationRecord, current bool) {
+	data, err := afloat.ReadNote(c, probationNote)
+	if err != nil || json.Unmarshal(data, &record) != nil {
+		return probationRecord{}, false
+	}
+	start, err := afloat.LastStartID(c)
+	return record, err == nil && start != 0 && start == record.Start
 }
 
-// beginProbation decides, before the host starts, whether it is on probation, and so must neither lead nor answer until
-// its new build's states are verified. dir may be nil. During a rollback an existing probation continues, but no new
-// one begins.
-func (a *Agent) beginProbation(dir *Directory) {
+// loadProbation reads the host's evidence before the host starts, and has the replicas that it does not cover start on
+// probation. dir may be nil.
+func (a *Agent) loadProbation(dir *Directory) {
 	c, p := &a.config, &a.probation
-	a.identity, c.DistrustFiles = c.Release.Identity(), true
-	var stored probationRecord
-	if data, err := afloat.ReadNote(*c, probationNote); err == nil && json.Unmarshal(data, &stored) == nil && stored.Build == a.identity {
-		p.record = stored
-	}
-	if dir != nil && dir.Rollout.isNewBuild(c.ID, a.identity) {
-		begins := dir.Rollout.Stage == GoingForward && (!p.record.Passed || p.record.Withdrawn)
-		goesOn := dir.Rollout.Stage == GoingBack && p.record == probationRecord{Build: a.identity}
-		p.since = dir.revision()
-		p.on.Store(begins || goesOn)
-	}
-	p.touched.Store(stored != p.record)
-	p.inherits = !p.on.Load() && stored != p.record && !stored.Passed
+	a.identity, c.DistrustFiles, p.news = c.Release.Identity(), true, make(chan struct{}, 1)
 	for _, kind := range c.Kinds {
 		if kind.Name != directoryKind {
 			p.kinds = append(p.kinds, kind.Name)
 		}
 	}
-	if p.startedBlind = dir.revision().version == 0; p.on.Load() || p.inherits {
+	stored, current := readProbation(*c)
+	// If this build wrote the record, and it is void, then a build that keeps no record has run since.
+	record := probationRecord{Build: a.identity, Returned: stored.Returned || stored.servedNewBuild(dir, c.ID) || stored.Build == a.identity}
+	switch {
+	case current && stored.Build == a.identity:
+		record, record.Heir = stored, ""
+	case current && stored.Heir == a.identity && dir.beganOn(a.identity):
+		record.Admitted, record.Unmatched = stored.Admitted, stored.Unmatched
+	}
+	if dir != nil && dir.Version > 0 {
+		record = a.following(record, dir)
+		if cluster, _ := afloat.StoreCluster(*c); cluster == 0 { // The store has no replicas yet, so those that it gets need no match.
+			record.Admitted = dir.beganOn(a.identity) || !dir.triesOut(a.program(dir)) && a.findsWitness(dir)
+		}
+	}
+	p.record.Store(&record)
+	if c.ProbationGroups = slices.Concat(c.ProbationGroups, record.Unmatched); !record.Admitted {
 		c.Probation = p.kinds
 	}
 }
 
-// followRollout updates the stored probation record for a new directory. It ends the probation if no rollout is in
-// progress, since no controller would end it then.
+// following returns the record as it stands once the host has seen a directory.
+func (a *Agent) following(record probationRecord, dir *Directory) probationRecord {
+	e, former := dir.Rollout, record.Stage
+	if e == nil {
+		record.Stage, record.Returned, record.Waived = "", false, false
+		return record
+	}
+	if e.Stage == WentBack && former != WentBack && dir.triesOut(a.program(dir)) {
+		record.Trust, record.Returned = Trust{}, record.Returned || record.Admitted // The fleet has left this build, perhaps because it is faulty.
+	}
+	if e.Stage != GoingBack {
+		record.Heir = ""
+	}
+	nextRollout := former == WentBack && e.Stage == GoingForward && record.isComplete()
+	record.Stage, record.Returned, record.Waived = e.Stage, record.Returned && !nextRollout, record.Waived && e.isNewBuild(a.self.ID, a.identity)
+	return record
+}
+
+// followRollout updates the host's evidence for a new directory.
 func (a *Agent) followRollout(dir *Directory) {
 	p := &a.probation
 	a.lineage.follow(dir)
 	p.Lock()
-	defer p.Unlock()
-	record := p.record
-	switch e := dir.Rollout; {
-	case p.since.replaces(dir.revision()):
-	case e == nil || e.Stage != GoingForward && e.Stage != GoingBack:
-		if p.wentBack = e != nil && e.Stage == WentBack; p.on.Swap(false) {
-			_ = a.host.EndProbation(a.ctx) // It fails only if the host is stopping.
-			record = probationRecord{}
-		}
-	case p.startedBlind && e.Stage == GoingForward && e.isNewBuild(a.self.ID, a.identity) && !record.Passed && !p.on.Swap(true):
+	before := p.read()
+	record := a.following(before, dir)
+	if a.keepProbation(record); before.Admitted && !record.Admitted {
 		_ = a.host.BeginProbation(a.ctx, p.kinds...) // It fails only if the host is stopping.
-		fallthrough
-	case p.on.Load():
-		record = probationRecord{Build: a.identity}
-	case e.Stage == GoingForward && p.wentBack && !p.inherits && p.touched.Swap(false): // A new rollout begins.
-		record = probationRecord{Build: a.identity, Passed: true, Withdrawn: true}
-	case e.Stage == GoingBack && record.Passed:
-		record.Withdrawn = true
 	}
-	if err := a.saveProbation(record); err != nil {
-		a.log.Warn("the store could not note how far this build's probation has come", "err", err)
+	p.Unlock()
+	if !record.Admitted && dir.beganOn(a.identity) {
+		_ = a.admitBuild(a.ctx, false, noGroup) // It fails only if the host is stopping.
+	}
+	if record.Stage != before.Stage || record.Admitted != before.Admitted || a.edition.Load().dir.Version == 0 {
+		nudge(p.news)
 	}
 }
 
-// saveProbation writes record to the store if it has changed. The caller must hold a.probation's lock.
-func (a *Agent) saveProbation(record probationRecord) error {
+// keepProbation makes record the host's evidence, and saves it. The caller must hold a.probation's lock. A failure to
+// save only means that the next start has to gather the evidence again.
+func (a *Agent) keepProbation(record probationRecord) {
+	p := &a.probation
+	record.Start, record.Cluster, record.Passed = a.host.Storage().StartID(), a.host.ClusterID(), record.isComplete()
+	if p.record.Store(&record); reflect.DeepEqual(record, p.saved) {
+		return
+	}
 	data, err := json.Marshal(record)
-	if err == nil && record != a.probation.record {
+	if err == nil {
 		err = a.host.Storage().SaveNote(probationNote, data)
 	}
 	if err == nil {
-		a.probation.record = record
+		p.saved = record
+	} else if a.ctx.Err() == nil {
+		a.log.Warn("the store could not note which replicas have been compared, so the next start compares them again", "err", err)
+	}
+}
+
+// renewProbation saves the record for this start of the store, since the last start's no longer counts.
+func (a *Agent) renewProbation() {
+	a.probation.Lock()
+	defer a.probation.Unlock()
+	a.keepProbation(a.probation.read())
+}
+
+func noGroup(afloat.GroupID) bool    { return false }
+func everyGroup(afloat.GroupID) bool { return true }
+
+// admitBuild admits the host's build, unless it is admitted already, and ends the probation of the replicas that have
+// matched. Every other replica that the host holds at its admission stays on probation.
+func (a *Agent) admitBuild(ctx context.Context, waived bool, matched func(afloat.GroupID) bool) error {
+	p := &a.probation
+	p.Lock()
+	defer p.Unlock()
+	defer nudge(p.news)
+	record := p.read()
+	if record.Waived = record.Waived || waived; record.Admitted {
+		return a.endProbationOf(ctx, record, matched)
+	}
+	held, err := a.host.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	for i := range held {
+		if group := held[i].Group; group != DirectoryGroup && !matched(group) {
+			record.Unmatched = append(record.Unmatched, group)
+		}
+	}
+	record.Admitted = true
+	for i := range held { // An earlier admission in this start may have left some of them on probation.
+		if err := a.applyProbation(ctx, record.Trust, a.disputes.read(), held[i].Group); err != nil {
+			return err
+		}
+	}
+	if err := a.host.EndProbation(context.WithoutCancel(ctx)); err != nil {
+		return err
+	}
+	a.keepProbation(record)
+	return nil
+}
+
+// noteMatches ends the probation of the replicas that have matched, if the host's build is admitted.
+func (a *Agent) noteMatches(ctx context.Context, matched func(afloat.GroupID) bool) error {
+	a.probation.Lock()
+	defer a.probation.Unlock()
+	return a.endProbationOf(ctx, a.probation.read(), matched)
+}
+
+// endProbationOf takes the matched groups off the record's list. The caller must hold a.probation's lock.
+func (a *Agent) endProbationOf(ctx context.Context, record probationRecord, matched func(afloat.GroupID) bool) error {
+	before := record.Unmatched
+	record.Unmatched = slices.DeleteFunc(slices.Clone(before), matched)
+	for _, group := range before {
+		if !record.covers(group) {
+			continue
+		}
+		if err := a.applyProbation(context.WithoutCancel(ctx), record.Trust, a.disputes.read(), group); err != nil {
+			return err
+		}
+	}
+	a.keepProbation(record)
+	return nil
+}
+
+// applyProbation tells one replica whether it is on probation apart from its build: because it is unmatched, or in
+// dispute.
+func (a *Agent) applyProbation(ctx context.Context, t Trust, disputed []afloat.GroupID, group afloat.GroupID) error {
+	err := a.host.Group(group).SetProbation(ctx, t.Admitted && !t.covers(group) || slices.Contains(disputed, group))
+	if errors.Is(err, afloat.ErrNoReplica) {
+		return nil
 	}
 	return err
 }
 
-// checkPassed returns [afloat.ErrPartialBackup] if the states in a stopped store were computed by a new build that has
-// not been verified against the old one, so that an export of the store counts as partial.
+// checkPassed returns [afloat.ErrPartialBackup] if some states in a stopped store were on probation, so that an export
+// of the store counts as partial.
 func checkPassed(c afloat.Config) error {
-	var record probationRecord
-	if data, _ := afloat.ReadNote(c, probationNote); json.Unmarshal(data, &record) == nil && record.Build != "" && !record.Passed {
-		if dir := readCache(c).dir; dir == nil || dir.Rollout != nil && dir.Rollout.Stage != WentBack { // Version 0.0.6 leaves the record as it finds it.
-			return fmt.Errorf("%w: the host was on probation, so its states may be wrong; export a host of the old build", afloat.ErrPartialBackup)
-		}
+	record, current := readProbation(c)
+	if record.Build == "" || record.Passed {
+		return nil
+	}
+	if dir := readCache(c).dir; current || dir == nil || dir.Rollout != nil && dir.Rollout.Stage != WentBack { // Version 0.0.6 leaves the record as it finds it.
+		return fmt.Errorf("%w: the host was on probation, so its states may be wrong; export a host of the old build", afloat.ErrPartialBackup)
 	}
 	return nil
 }
 
-// isWaived reports whether this build is not to be compared with the old one of the open rollout.
-func (a *Agent) isWaived() bool {
-	a.probation.Lock()
-	defer a.probation.Unlock()
-	return a.probation.record.Waived && a.newest().Rollout.isNewBuild(a.self.ID, a.identity)
-}
-
 // EndProbation lets a host lead and answer, although it has passed no comparison. It needs no other host. Use it for
 // a group that waits for a state which only this host has. If the host's build is faulty, its wrong states will
-// spread.
+// spread, and other hosts on that build are admitted too.
 func (c *Client) EndProbation(ctx context.Context, host afloat.HostID) error {
 	h, err := c.find(ctx, host)
 	if err != nil {
@@ -168,16 +288,20 @@ func (c *Client) EndProbation(ctx context.Context, host afloat.HostID) error {
 	return c.order(ctx, host, "probation/end", order{Boot: r.Boot})
 }
 
-// endProbation carries out a controller's order to let this host's new build lead and answer (end its probation). The
-// order names the start of the host whose replicas were compared, and is refused after a restart.
+// endProbation carries out an order to admit this host's build. An operator's order, and one that waives comparing,
+// also ends every replica's probation. A controller's ends that of the replicas that it lists. The order names the start
+// of the host whose replicas were compared, and is refused after a restart.
 func (a *Agent) endProbation(ctx context.Context, o order) error {
 	if err := a.checkBoot(ctx, o); err != nil {
 		return err
 	}
-	a.probation.Lock()
-	defer a.probation.Unlock()
-	if err := a.saveProbation(probationRecord{Build: a.identity, Passed: true, Waived: o.Waived}); err != nil {
-		return err
+	if o.Epoch != 0 && !o.Waived {
+		slices.Sort(o.Matched)
+		a.probation.unlisted.Store(o.Matched == nil)
+		return a.admitBuild(ctx, false, func(group afloat.GroupID) bool {
+			_, matched := slices.BinarySearch(o.Matched, group)
+			return matched
+		})
 	}
 	if err := a.withhold(ctx, false, a.disputes.read()...); err != nil {
 		return err
@@ -185,6 +309,21 @@ func (a *Agent) endProbation(ctx context.Context, o order) error {
 	if o.Waived {
 		a.findings.replace(Findings{})
 	}
-	defer a.probation.on.Store(false)
-	return a.host.EndProbation(context.WithoutCancel(ctx))
+	return a.admitBuild(ctx, o.Waived, everyGroup)
+}
+
+// bequeathTrust carries out a rollback's order to let the host's starting build keep the evidence. The controller has
+// just checked the states as far as that is possible. The starting build must then serve whatever it computes from
+// them, or a fleet could not leave a build whose results differ.
+func (a *Agent) bequeathTrust(ctx context.Context, o order) error {
+	if err := a.checkBoot(ctx, o); err != nil {
+		return err
+	}
+	a.probation.Lock()
+	defer a.probation.Unlock()
+	if record, e := a.probation.read(), a.newest().Rollout; e != nil {
+		record.Heir = e.start(a.self.ID).build()
+		a.keepProbation(record)
+	}
+	return nil
 }

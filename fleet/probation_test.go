@@ -278,41 +278,29 @@ func withSalt(salt func() byte) func(*afloat.Kind) {
 	return func(k *afloat.Kind) { k.New = func(afloat.GroupID) afloat.StateMachine { return &salted{salt: salt} } }
 }
 
-func TestAKindThatCannotBeComparedRollsWithoutAnAlarm(t *testing.T) {
+func TestAKindThatCannotBeComparedHaltsItsCanaryUnlessItSaysSo(t *testing.T) {
 	t.Parallel()
 	var calls atomic.Uint32
 	everDifferent := func() byte { return byte(calls.Add(1)) }
-	for name, test := range map[string]struct {
-		amend      func(*afloat.Kind)
-		uncompared []bool
-		varies     bool // its commit needs Kind.SnapshotsVary
-	}{
-		"snapshots always differ":   {withSalt(everDifferent), []bool{true}, true},
-		"snapshots agree by chance": {withSalt(func() byte { return byte(rand.N(8) / 7) }), []bool{true, false}, true}, // as does a Go map of two keys
-		"results always differ":     {withFlaw(func(_ *counter, cmd *afloat.Command) { cmd.Result = append(cmd.Result, everDifferent()) }), []bool{true}, false},
-		"the kind has a checksum": {func(k *afloat.Kind) {
-			withSalt(everDifferent)(k)
-			k.Checksum = func(sm afloat.StateMachine, at afloat.Point) func(io.Writer) error {
-				return sm.(*salted).counter.Snapshot(at)
-			}
-		}, []bool{false}, false},
+	for name, amend := range map[string]func(*afloat.Kind){
+		"snapshots always differ": withSalt(everDifferent),
+		"results always differ":   withFlaw(func(_ *counter, cmd *afloat.Command) { cmd.Result = append(cmd.Result, everDifferent()) }),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testenv.Run(t, func(t *testing.T) {
 				f := newFleet(t, 3, 3, 3)
-				f.amend = test.amend
+				f.amend = amend
 				verify := f.up("v1").write()
-				f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
-				verify()
-				if st := f.awaitHealth(); !slices.Contains(test.uncompared, mentions(st.Notices, "could not be compared")) {
-					t.Fatalf("the notices are %q", st.Notices)
+				f.mustFail(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}), errUncompared, "groups 1, 2, 3", "--no-compare")
+				if st := f.awaitHealth(); !mentions(st.Notices, "could not be compared") || st.Hosts[0].Replicas.OnProbation != 3 || f.restartCount() != 1 {
+					t.Fatalf("after %d restarts, the notices are %q", f.restartCount(), st.Notices)
 				}
-				if test.varies {
-					if !slices.Contains(test.uncompared, false) {
-						f.mustFail(f.Commit(f.ctx, Rollout{}), ErrRefused, "differ in groups 1, 2, 3", "Kind.SnapshotsVary")
-					}
-					f.amend = func(k *afloat.Kind) { test.amend(k); k.SnapshotsVary, k.EqualSnapshots = true, false }
+				f.must(f.Forward(f.ctx, Rollout{NoCompare: true}))
+				verify()
+				if name == "snapshots always differ" {
+					f.mustFail(f.Commit(f.ctx, Rollout{}), ErrRefused, "differ in groups 1, 2, 3", "Kind.SnapshotsVary")
+					f.amend = func(k *afloat.Kind) { amend(k); k.SnapshotsVary, k.EqualSnapshots = true, false }
 					f.stop(1, 2, 3)
 					f.must(errors.Join(f.start(1, "v2"), f.start(2, "v2"), f.start(3, "v2")))
 					f.awaitHealth()
@@ -321,6 +309,46 @@ func TestAKindThatCannotBeComparedRollsWithoutAnAlarm(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAKindWhoseSnapshotsVaryRollsWithoutAnAlarmIfItSaysSo(t *testing.T) {
+	t.Parallel()
+	for name, declare := range map[string]func(*afloat.Kind){
+		"it declares that": func(k *afloat.Kind) { k.SnapshotsVary, k.EqualSnapshots = true, false },
+		"it has a checksum": func(k *afloat.Kind) {
+			k.Checksum = func(sm afloat.StateMachine, at afloat.Point) func(io.Writer) error {
+				return sm.(*salted).counter.Snapshot(at)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := newFleet(t, 3, 3, 3)
+				f.amend = func(k *afloat.Kind) { withSalt(func() byte { return byte(rand.N(256)) })(k); declare(k) }
+				verify := f.up("v1").write()
+				f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
+				verify()
+				f.must(f.Commit(f.ctx, Rollout{}))
+			})
+		})
+	}
+}
+
+// A Go map of two keys has the rarer order one time in eight. The rollout may halt, but no replica is at fault.
+func TestSnapshotsThatAgreeByChanceRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 3, 3)
+		f.amend = withSalt(func() byte { return byte(rand.N(8) / 7) })
+		verify := f.up("v1").write()
+		if err := f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}); err != nil {
+			f.mustFail(err, errUncompared)
+		}
+		f.must(f.Forward(f.ctx, Rollout{NoCompare: true}))
+		verify()
+		f.awaitHealth()
+	})
 }
 
 // This is how a copy of a database's file behaves: replicas of a busy group all differ, and in a quiet one only a replica that has restarted does.
@@ -335,7 +363,7 @@ func TestSnapshotsThatDifferInOneGroupProveNothingInAnother(t *testing.T) {
 				return &salted{salt: func() byte { return [...]byte{start, start / 6}[group-1] }}
 			}
 		}
-		f.up("v1").must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{1, 2}}))
+		f.up("v1").mustFail(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{1, 2}}), errUncompared, "groups 1, 2")
 		if st := f.awaitHealth(); !mentions(st.Notices, "could not be compared: groups 1, 2") {
 			t.Fatalf("the notices are %q", st.Notices)
 		}

@@ -18,7 +18,7 @@ import (
 //
 // Only the leaders know whether the host has caught up. They are asked until they have confirmed it once. They are
 // asked again after any problem of the host's own, if it lacks a committed entry, as after a freeze, or if it has lost
-// or regained a link. So probing a healthy host costs its peers nothing.
+// or regained a link, and always while it is on probation. So probing a healthy host costs its peers nothing.
 
 type readiness struct {
 	// countedOn is nil until the leaders have confirmed that the host is caught up. It then lists the peers that the
@@ -48,7 +48,7 @@ func (a *Agent) ready() error {
 	if known := a.readiness.countedOn.Load(); err != nil || !r.keepsUp() || known != nil && !slices.Equal(r.Unreachable, *known) {
 		a.readiness.countedOn.Store(nil)
 	}
-	if err != nil || a.readiness.countedOn.Load() != nil {
+	if err != nil || a.readiness.countedOn.Load() != nil && len(r.Withheld) == 0 {
 		return err
 	}
 	_, err, _ = a.readiness.asking.Do("", func() (any, error) {
@@ -82,6 +82,8 @@ func (a *Agent) serving(ctx context.Context) (Report, error) {
 		return r, err
 	case dir.isLate(&r) && dir.leftBehind(&r):
 		return r, errors.New("the host is on a release or a backend that the commit has left behind")
+	case r.OnProbation && !r.Trust.Admitted && !a.awaitsController(dir): // Nothing else keeps the build from the next host.
+		return r, errors.New("the host runs a new build, whose replicas have not matched the others yet")
 	case r.StaysDrained:
 		return r, errors.New("the host is drained, until `afloat host undrain`")
 	case r.Replicas.Draining:
@@ -120,6 +122,9 @@ func (a *Agent) askIfCountedOn(ctx context.Context) error {
 	for _, p := range groups {
 		if cut := s.missedBy(self, s.leads[p.Group]); len(cut) > 0 {
 			return fmt.Errorf("the host is not connected to %s", listed("host", cut))
+		}
+		if s.reports[self] != nil && s.reports[self].withholds(p.Group) && len(s.trustedWithout(self, p.Group, p.Hosts)) < min(2, len(p.Hosts)-1) {
+			return fmt.Errorf("the host is on probation, and %s has fewer than two voters that may lead", groupName(p.Group))
 		}
 	}
 	if len(groups) == 0 {

@@ -52,8 +52,8 @@ type panel struct {
 	// teachers maps each uncertain replica to the peer from which it last received a snapshot, or to 0 if that is
 	// unknown.
 	teachers map[afloat.HostID]afloat.HostID
-	// unpassed has the hosts on which the new build has not yet passed a comparison. The old build computed their state
-	// until the new one started.
+	// unpassed has the replicas that are on probation, since they have not matched on the build that runs them. The
+	// build before it computed their state until then.
 	unpassed []afloat.HostID
 }
 
@@ -104,7 +104,7 @@ func consensus(hosts []afloat.HostID, values map[afloat.HostID]string) []afloat.
 
 // hasRunNew reports whether a host runs the new build, has run it, or has not answered and might run it.
 func (p panel) hasRunNew(id afloat.HostID) bool {
-	return !p.isOld(id) || slices.Contains(p.returned, id)
+	return !p.isOld(id) || slices.Contains(p.returned, id) || slices.Contains(p.unpassed, id)
 }
 
 // isOriginal reports whether a replica's state is known to have been computed only by the old build.
@@ -112,9 +112,11 @@ func (p panel) isOriginal(id afloat.HostID) bool {
 	return !p.hasRunNew(id) && !slices.Contains(p.uncertain, id)
 }
 
-// isTouched reports whether a replica's host has run the new build, or it has taken a snapshot from one that has.
+// isTouched reports whether a replica's host has run the new build, or it has taken a snapshot from a host on which that
+// build may have been trusted. A replica gives no snapshot while it is on probation.
 func (p panel) isTouched(id afloat.HostID) bool {
-	return p.hasRunNew(id) || p.teachers[id] != 0 && p.hasRunNew(p.teachers[id])
+	teacher := p.teachers[id]
+	return p.hasRunNew(id) || teacher != 0 && (slices.Contains(p.returned, teacher) || !p.isOld(teacher) && !slices.Contains(p.unpassed, teacher))
 }
 
 // judge returns the verdict on the replicas' values. Replicas whose state may come from the new build can never outvote
@@ -122,6 +124,9 @@ func (p panel) isTouched(id afloat.HostID) bool {
 // is unknown which side is right.
 func (p panel) judge(values map[afloat.HostID]string) verdict {
 	v := p.count(values)
+	if trusted := except(v.dissenters, p.unpassed...); v.agreement == diverged && p.ends == nil && len(trusted) > 0 && len(except(v.reference, p.unpassed...)) == 0 {
+		return verdict{disputed, trusted, v.reference} // Replicas on probation never outvote a trusted one.
+	}
 	if v.agreement != diverged || p.ends == nil || slices.ContainsFunc(v.reference, p.isOriginal) {
 		return v
 	}

@@ -62,7 +62,7 @@ func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from af
 func (c *Client) sourcesOfRefill(ctx context.Context, s *survey, p Placement, host, from afloat.HostID) ([]afloat.HostID, error) {
 	lead := s.leaderOf(p.Group)
 	sound := slices.DeleteFunc(except(lead.members(), host), func(id afloat.HostID) bool {
-		return s.reports[id] == nil || s.adrift(id, p.Group) != nil || s.reports[id].OnProbation && p.Group != DirectoryGroup
+		return s.reports[id] == nil || s.adrift(id, p.Group) != nil || !s.reports[id].hasEvidence(p.Group)
 	})
 	switch {
 	case slices.Contains(sound, from):
@@ -106,51 +106,116 @@ func (a *Agent) obeySetAside(ctx context.Context, o order) error {
 // A rollback needs no step of its own to rebuild replicas. As soon as the old build starts, every replica whose state
 // the new build has quarantined gets its state again from a peer.
 
-// setAsideBeforeGoingBack runs before a host is restarted in a rollback. It compares the host's replicas with those of
-// the old build, where any are left, and quarantines the ones that have diverged.
+// prepareToGoBack runs before a host is restarted in a rollback. It checks the host's states, and then lets the starting
+// build keep the host's evidence for them, unless some could not be checked.
+func (j *hostJob) prepareToGoBack(ctx context.Context) error {
+	if j.course.action != actionBack || !j.report.Compares || !j.spared.hasLeftStart(j.id) {
+		return nil
+	}
+	var unchecked []afloat.GroupID
+	if !j.NoCompare {
+		var err error
+		if unchecked, err = j.setAsideBeforeGoingBack(ctx); err != nil {
+			return err
+		}
+	}
+	if j.unchecked.set(j.id, unchecked); len(unchecked) == 0 && j.report.Trust != nil {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		_ = j.order(ctx, j.id, "probation/bequeath", order{holder: j.holder, Boot: j.report.Boot}) // Otherwise the starting build compares for itself.
+	}
+	return j.untilSpare(ctx, j.objection)
+}
+
+// setAsideBeforeGoingBack compares the host's replicas with those of the old build, where any are left. It quarantines
+// the ones that have diverged, and the ones that it cannot compare, which the old build's replicas then refill. It
+// returns the groups for which neither was possible. They do not block the rollback, which must work whatever the new
+// build has broken.
 //
 // If it is unknown which replicas are right, the host stays on the new build, since the old build would trust the
 // doubtful state, and could not always replace it. A build that is known to be faulty may corrupt any replica between
-// its comparison and the restart, so all of its replicas are then quarantined. A comparison that fails does not block
-// the rollback, which must work whatever the new build has broken.
-func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) error {
+// its comparison and the restart, so all of its replicas are then quarantined.
+func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) (unchecked []afloat.GroupID, err error) {
 	s := j.spared
-	if j.course.action != actionBack || j.NoCompare || !j.report.Compares || !s.hasLeftStart(j.id) {
-		return nil
-	}
-	groups := slices.DeleteFunc(j.applicationGroups(s), func(p Placement) bool {
-		unfit := func(id afloat.HostID) bool { return s.reports[id] == nil || s.unfit(replicaID{id, p.Group}) }
-		old := slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return unfit(id) || s.hasLeftStart(id) })
-		return len(p.Hosts) > 1 && (len(old) == 0 || s.adrift(j.id, p.Group) != nil || s.givenUp(j.id, p.Group) || s.leads[p.Group] == nil)
+	groups, _ := j.applicationGroups(s)
+	groups = slices.DeleteFunc(groups, func(p Placement) bool {
+		own := s.adrift(j.id, p.Group)
+		quarantined := own != nil && own.Stopped != "" && s.reports[j.id].Findings.Differences[p.Group] != ""
+		return quarantined || own != nil && own.Incarnation == 0 || len(p.Hosts) > 1 && len(s.onOldBuild(p)) == 0
 	})
 	if len(groups) == 0 {
-		return nil
+		return nil, nil
 	}
 	j.enter(PhaseComparing)
-	results, err := j.compareGroups(ctx, s, groups)
+	results, err := j.compareGroups(ctx, s, slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool {
+		own := s.adrift(j.id, p.Group)
+		return len(p.Hosts) > 1 && (own != nil && (own.Leader == 0 || own.Stopped != "") || s.givenUp(j.id, p.Group) || s.leads[p.Group] == nil)
+	}))
+	if err := cmp.Or(context.Cause(ctx), j.paused()); err != nil {
+		return nil, err
+	}
 	if err != nil {
 		j.emit(Event{Host: j.id, Phase: PhaseComparing, Detail: "going on, although " + err.Error()})
 	}
 	differences, _ := j.settle(ctx, s, results) // What has failed for this host is tried again below.
+	checked := map[afloat.GroupID]bool{}
 	for _, c := range results {
-		if v := c.worst(); v.agreement == disputed && slices.Contains(v.dissenters, j.id) {
-			return final(fmt.Errorf("%w: %s; if host %d is right, run `afloat group refill --group %d --host %d --from %[3]d`, or go back with this state by --no-compare",
+		v := c.worst()
+		if v.agreement == disputed && slices.Contains(v.dissenters, j.id) {
+			return nil, final(fmt.Errorf("%w: %s; if host %d is right, run `afloat group refill --group %d --host %d --from %[3]d`, or go back with this state by --no-compare",
 				ErrDiffers, c, v.reference[0], c.group, j.id))
 		}
 		if differences[c.group] != "" {
 			j.emit(Event{Host: j.id, Phase: PhaseComparing, Detail: differences[c.group]})
 		}
-		if v := c.worst(); v.agreement == diverged && slices.ContainsFunc(v.dissenters, s.hasLeftStart) {
+		if v.agreement == diverged && slices.ContainsFunc(v.dissenters, s.hasLeftStart) {
 			j.faulty.Store(true)
 		}
+		checked[c.group] = c.varies || !slices.Contains(v.dissenters, j.id) && slices.Contains(c.state.reference, j.id) && slices.ContainsFunc(c.state.reference, c.isOld)
 	}
+	groups = slices.DeleteFunc(groups, func(p Placement) bool { return checked[p.Group] })
 	if j.faulty.Load() {
 		if err := j.setAllAside(ctx, results); err != nil {
 			j.undrain(ctx)
-			return err
+			return nil, err
 		}
 	}
-	return j.untilSpare(ctx, j.objection)
+	return j.setUncomparedAside(ctx, s, groups), nil
+}
+
+// onOldBuild returns the voters of a group that answer, and run the build on which they began the rollout.
+func (s *survey) onOldBuild(p Placement) []afloat.HostID {
+	return slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return s.reports[id] == nil || s.hasLeftStart(id) })
+}
+
+// setUncomparedAside quarantines the host's replicas of the groups in which a trusted replica of the old build can
+// refill them. It returns the other groups, unless the old build's replicas have stopped, and so know no better.
+func (j *hostJob) setUncomparedAside(ctx context.Context, s *survey, groups []Placement) (left []afloat.GroupID) {
+	done := make([]bool, len(groups))
+	fanOut(len(groups), func(i int) {
+		p := groups[i]
+		if lead := s.leaderOf(p.Group); lead != nil && len(p.Hosts) == 1 {
+			p.Hosts = lead.Voters
+		}
+		old := s.onOldBuild(p)
+		if len(s.trustedWithout(j.id, p.Group, old)) == 0 {
+			done[i] = len(s.refereesOf(j.id, p.Group, old).stopped) == len(old)
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, j.patience)
+		defer cancel()
+		reason := fmt.Sprintf("in %s, host %d could not be compared before its rollback", groupName(p.Group), j.id)
+		err := j.setAside(ctx, j.holder, j.id, p.Group, reason)
+		if done[i] = err == nil; err != nil {
+			j.emit(Event{Host: j.id, Phase: PhaseComparing, Detail: "going on, although " + err.Error()})
+		}
+	})
+	for i, p := range groups {
+		if !done[i] {
+			left = append(left, p.Group)
+		}
+	}
+	return left
 }
 
 // setAllAside moves the host's leaderships away, and quarantines each of its replicas for which two replicas of the old
@@ -178,7 +243,9 @@ func (j *hostJob) awaitRefilled(ctx context.Context, groups []afloat.GroupID) er
 		s := j.surveyOf(ctx, []afloat.HostID{j.id})
 		groups = slices.DeleteFunc(groups, func(g afloat.GroupID) bool {
 			own := s.adrift(j.id, g)
-			return s.reports[j.id] != nil && (own == nil || own.Stopped == "")
+			before := j.spared.adrift(j.id, g)
+			cutOff := j.spared.goingBack && own != nil && own.Leader == 0 && before != nil && before.Leader == 0 // It is refilled once it hears a leader.
+			return s.reports[j.id] != nil && (own == nil || own.Stopped == "" || cutOff)
 		})
 		progress := [2]int64{int64(len(groups))}
 		for _, g := range groups {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -41,8 +42,9 @@ func TestAComparisonFromBeforeARefillSetsNoReplicaAside(t *testing.T) {
 				}}
 			}
 		}}
-		f.up("v1").stop(3)
-		f.must(f.start(3, "v1.1"))
+		f.must(errors.Join(f.start(1, "v1"), f.start(2, "v1"), f.start(3, "v1.1")))
+		f.Client = f.newClient(ClientOptions{})
+		must(f.found(f.ctx, f.Client))
 		f.awaitHealth()
 		compared := make(chan struct{})
 		go func() {

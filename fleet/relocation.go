@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,7 +87,7 @@ func (s *survey) relocation(wanted []Placement, leaving []afloat.HostID) Relocat
 		}
 	}
 	r.Removals = removals.byHost()
-	if err := s.checkNotForked(); err != nil {
+	if err := cmp.Or(s.checkNotForked(), s.checkTrustedAfterMoves(wanted)); err != nil {
 		r.Blockers = append(r.Blockers, err.Error())
 	}
 	return r

@@ -29,7 +29,7 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.snapshotFirst(ctx); err != nil {
 		return err
 	}
-	if err := j.setAsideBeforeGoingBack(ctx); err != nil {
+	if err := j.prepareToGoBack(ctx); err != nil {
 		return err
 	}
 	if err := j.tryPeers(ctx); err != nil {

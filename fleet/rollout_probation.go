@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +23,8 @@ import (
 
 const (
 	// If Rollout.Soak is 0, the first upgraded host (the canary) neither leads nor answers until it has applied
-	// canaryEntries entries, or for canaryTime. A canary that has applied no command passes at once.
+	// canaryEntries entries, or for canaryTime. One that has applied none yet waits too, since a fleet may be
+	// quiet without being idle.
 	canaryEntries = 1000
 	canaryTime    = 2 * time.Second
 
@@ -35,31 +40,135 @@ const (
 	soakIdleFactor = 50
 )
 
-// endProbation compares the replicas of a host that runs a new build, and lets it lead and answer if they match.
+// matchesPerOrder keeps an order that lists matched groups well below maxOrderBytes.
+const matchesPerOrder = 2048
+
+// errUncompared marks a host whose replicas no comparison has shown to be right, or wrong.
+var errUncompared = errors.New("its replicas could not be compared")
+
+// endProbation compares the replicas of a host that runs a new build, and lets those lead and answer that match. A host
+// whose build the rollout does not try out does that itself.
 func (j *hostJob) endProbation(ctx context.Context) error {
 	switch action := j.course.action; {
 	case action == actionForward && (j.report.OnProbation || j.changedBuild): // A build may be too old to know probation.
-	case action == actionRestart && j.report.OnProbation && j.changedBuild: // A file was replaced while a rollout was halted.
-	default:
+	case !j.changedBuild:
 		return nil
+	case action == actionRestart && j.known.Load().triesOut(j.report): // A file was replaced while a rollout was halted.
+	default:
+		return j.awaitOwnMatches(ctx)
 	}
 	j.leaveSlot() // A host on probation still votes, so the next host need not wait for it.
+	m := matching{settled: map[afloat.GroupID]bool{}}
 	if !j.NoCompare {
 		j.enter(PhaseComparing)
-		if err := j.compareUnderTraffic(ctx); err != nil {
+		var err error
+		if m, err = j.compareUnderTraffic(ctx); err != nil {
+			return err
+		}
+		// A host with nothing to compare shows nothing about its build. It stays on probation until another host has passed.
+		shown := m.compared > 0 || len(m.skipped) == 0 && (len(m.settled) > 0 || len(j.known.Load().Groups) == 0)
+		if !shown && !j.proven.Load() {
+			j.unchecked.set(j.id, m.skipped)
+			j.emit(Event{Host: j.id, Phase: PhaseComparing, Detail: "none of its replicas could be compared, so it stays on probation"})
+			return nil
+		}
+	}
+	j.proven.Store(true)
+	if j.report.Trust == nil && !j.report.OnProbation {
+		return nil
+	}
+	o, matched := order{holder: j.holder, Boot: j.report.Boot, Waived: j.NoCompare}, sortedKeys(m.settled)
+	for first := true; first || len(matched) > 0; first = false {
+		n := min(len(matched), matchesPerOrder)
+		if j.report.Trust != nil { // Version 0.1.0 knows no list, and ends the probation of all replicas.
+			o.Matched = append([]afloat.GroupID{}, matched[:n]...)
+		}
+		matched = matched[n:]
+		err := retry(ctx, j.patience, func() error {
+			err := j.order(ctx, j.id, "probation/end", o)
+			if err != nil && j.hasRestarted(ctx) {
+				return final(err)
+			}
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}
-	if !j.report.OnProbation {
+	return nil
+}
+
+// awaitOwnMatches waits while a restarted host compares its replicas by itself. It does not wait for those that have no
+// leader. A rollback goes on whatever comes of it, since a replica answers nothing until it has matched.
+func (j *hostJob) awaitOwnMatches(ctx context.Context) error {
+	if j.report.Trust == nil {
 		return nil
 	}
-	return retry(ctx, j.patience, func() error {
-		err := j.order(ctx, j.id, "probation/end", order{holder: j.holder, Boot: j.report.Boot, Waived: j.NoCompare})
-		if err != nil && j.hasRestarted(ctx) {
+	way := newHeadway()
+	err := retry(ctx, forever, func() error {
+		s := j.surveyOf(ctx, []afloat.HostID{j.id})
+		r := s.reports[j.id]
+		if err := j.objection(s); err != nil {
+			return final(err)
+		}
+		if r == nil || r.Trust == nil || s.dir.triesOut(r) {
+			return nil // The next host's checks deal with that.
+		}
+		if err := s.difference(func(r *Report) bool { return !r.trustsNewReplicas() }); err != nil {
+			return err
+		}
+		waiting := slices.DeleteFunc(slices.Clone(r.Withheld), func(group afloat.GroupID) bool {
+			own := s.adrift(j.id, group)
+			return r.hasEvidence(group) || own != nil && own.Leader == 0
+		})
+		if len(waiting) == 0 {
+			return nil
+		}
+		way.note(-int64(len(waiting)), "matched")
+		err := fmt.Errorf("host %d is still on probation in %s; see `afloat status`", j.id, listed("group", waiting))
+		if j.waiting(way.began, err); way.idle() >= max(j.patience, j.StartTimeout) || j.course.action == actionBack && way.idle() >= j.patience {
 			return final(err)
 		}
 		return err
 	})
+	if j.course.action == actionBack {
+		return cmp.Or(context.Cause(ctx), j.interrupted())
+	}
+	return err
+}
+
+// uncheckedReplicas has, by host, the groups whose replicas a controller could not check.
+type uncheckedReplicas struct {
+	mu     sync.Mutex
+	groups map[afloat.HostID][]afloat.GroupID
+}
+
+func (u *uncheckedReplicas) set(host afloat.HostID, groups []afloat.GroupID) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.groups == nil {
+		u.groups = map[afloat.HostID][]afloat.GroupID{}
+	}
+	if delete(u.groups, host); len(groups) > 0 {
+		u.groups[host] = groups
+	}
+}
+
+// leftUnchecked returns an error that names the replicas which this run could not check, or nil. In a rollout that
+// matters only if the new build has passed on no host. Call it only after every host's update has ended.
+func (r *roller) leftUnchecked() error {
+	var replicas []string
+	for _, id := range sortedKeys(r.unchecked.groups) {
+		replicas = append(replicas, fmt.Sprintf("host %d in %s", id, listed("group", r.unchecked.groups[id])))
+	}
+	switch {
+	case len(replicas) == 0 || r.proven.Load():
+		return nil
+	case r.course.action == actionBack:
+		return fmt.Errorf("these replicas could be neither compared nor rebuilt, so they may keep a state that the new build has computed: %s. "+
+			"Once their groups serve, run `afloat group checksum` on each, and `afloat group refill` if it differs", strings.Join(replicas, "; "))
+	}
+	return fmt.Errorf("the new build stays on probation, since %w: %s. Mend what `afloat status` names, and run this again", errUncompared, strings.Join(replicas, "; "))
 }
 
 func (j *hostJob) hasRestarted(ctx context.Context) bool {
@@ -68,94 +177,149 @@ func (j *hostJob) hasRestarted(ctx context.Context) bool {
 }
 
 // compareUnderTraffic compares the host's replicas with their peers. It compares those of the first upgraded host (the
-// canary) again after its observation period.
-func (j *hostJob) compareUnderTraffic(ctx context.Context) error {
+// canary) again after its observation period. Every host is a canary until one has passed.
+func (j *hostJob) compareUnderTraffic(ctx context.Context) (matching, error) {
 	began := time.Now()
-	entries, err := j.compareAndHalt(ctx)
+	m, err := j.compareAndHalt(ctx)
 	switch {
-	case err != nil || j.id != j.canary:
-		return err
+	case err != nil || j.id != j.canary && j.proven.Load() || len(m.settled) == 0:
+		return m, err
 	case j.Soak > 0:
-		j.soaked = true
+		j.soaked.Store(true)
 		err = j.soak(ctx, []afloat.HostID{j.id})
-	case entries == 0 || entries >= canaryEntries:
-		return nil
+	case m.compared == 0 || m.entries >= canaryEntries:
+		return m, nil
 	default:
 		err = sleep(ctx, canaryTime-time.Since(cmp.Or(j.startedAt, began)))
 	}
-	if err == nil {
-		_, err = j.compareAndHalt(ctx)
+	if err != nil {
+		return m, err
 	}
-	return err
+	return j.compareAndHalt(ctx)
 }
 
-// compareAndHalt compares all of the host's replicas, and returns an error if any differ. It also returns how many entries the host has run.
-func (j *hostJob) compareAndHalt(ctx context.Context) (entries uint64, err error) {
-	s := j.look(ctx)
-	groups := slices.DeleteFunc(j.applicationGroups(s), func(p Placement) bool {
+// compareAndHalt compares the host's replicas, and returns an error if any differ, or if a comparison cannot decide.
+func (j *hostJob) compareAndHalt(ctx context.Context) (matching, error) {
+	s, m := j.look(ctx), matching{settled: map[afloat.GroupID]bool{}}
+	groups, small := j.applicationGroups(s)
+	for _, p := range small {
+		m.settled[p.Group] = true
+	}
+	groups = slices.DeleteFunc(groups, func(p Placement) bool {
+		if s.refereesOf(j.id, p.Group, p.Hosts).haveAllStopped(len(p.Hosts)) {
+			m.settled[p.Group] = true
+			return true
+		}
 		// Some replicas are known to be broken or on dead hosts (excused). Skip their group if this host's replica is
-		// one of them, or if too few others are left to compare with. A replica that was unhealthy before the rollout
-		// began is not this build's fault.
+		// one of them, or if too few others are left to compare with. That is not this build's fault, so it does not
+		// halt the rollout. The replica stays on probation until the host has compared it.
 		sound := slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return s.excused(id, p.Group) })
-		return len(sound) < len(p.Hosts) && (len(sound) < 2 || !slices.Contains(sound, j.id) || s.leads[p.Group] == nil)
+		skip := len(sound) < len(p.Hosts) && (len(sound) < 2 || !slices.Contains(sound, j.id) || s.leads[p.Group] == nil)
+		if own := s.adrift(j.id, p.Group); own != nil && own.Leader == 0 && s.leads[p.Group] != nil { // It is cut off, and would hear of no checksum.
+			skip = true
+		}
+		if skip {
+			m.skipped = append(m.skipped, p.Group)
+		}
+		return skip
 	})
 	results, failure := j.compareGroups(ctx, s, groups)
 	differences, err := j.settle(ctx, s, results)
+	var undecided []afloat.GroupID
 	for _, c := range results {
-		entries += c.entries
+		switch m.entries += c.entries; {
+		case c.results.agreement == incomparable || c.state.agreement == incomparable && !c.varies:
+			undecided = append(undecided, c.group)
+		case c.isMatch(j.id, s.refereesOf(j.id, c.group, c.voters)):
+			m.settled[c.group], m.compared = true, m.compared+1
+		default:
+			m.skipped = append(m.skipped, c.group)
+		}
 	}
-	return entries, cmp.Or(s.dir.differenceError(differences), failure, err)
+	if len(undecided) > 0 {
+		err = cmp.Or(err, final(fmt.Errorf("host %d stays on probation, since %w in %s: replicas of one build give different snapshots or results there, or only one "+
+			"build has a Kind.Checksum. Mend that in a new build, declare Kind.SnapshotsVary, or run this again with --no-compare", j.id, errUncompared, listed("group", undecided))))
+	}
+	return m, cmp.Or(s.dir.differenceError(differences), failure, err)
 }
 
 // applicationGroups returns the host's application groups that have at least three members, which a comparison needs to
-// decide which replica is right. For a group that the fleet directory does not list, the returned placement has only
-// this host.
-func (j *hostJob) applicationGroups(s *survey) []Placement {
-	groups := slices.Clone(j.held)
+// decide which replica is right, and then the smaller ones. For a group that the fleet directory does not list, the
+// returned placement has only this host.
+func (j *hostJob) applicationGroups(s *survey) (groups, small []Placement) {
+	held := slices.Clone(j.held)
 	for _, group := range s.dir.ReadOnly[j.id] {
 		p, _ := s.dir.placement(group)
-		groups = append(groups, p.with(j.id))
+		held = append(held, p.with(j.id))
 	}
-	groups = slices.DeleteFunc(groups, func(p Placement) bool { return p.Group == DirectoryGroup || len(p.Hosts) < 3 })
-	for group, holders := range s.unlistedGroups() {
-		if lead := s.leads[group]; slices.Contains(holders, j.id) && s.adrift(j.id, group) == nil && (lead == nil || len(lead.members()) >= 3) {
-			groups = append(groups, Placement{Group: group, Hosts: []afloat.HostID{j.id}})
+	known := map[afloat.GroupID]bool{}
+	for _, p := range held {
+		if known[p.Group] = true; p.Group != DirectoryGroup && len(p.Hosts) < 3 {
+			small = append(small, p)
+		} else if p.Group != DirectoryGroup {
+			groups = append(groups, p)
 		}
 	}
-	return groups
+	for group, holders := range s.unlistedGroups() {
+		switch lead, p := s.leads[group], (Placement{Group: group, Hosts: []afloat.HostID{j.id}}); {
+		case known[group] || !slices.Contains(holders, j.id) || s.adrift(j.id, group) != nil:
+		case lead != nil && len(lead.members()) < 3:
+			small = append(small, p)
+		default:
+			groups = append(groups, p)
+		}
+	}
+	return groups, small
 }
 
 // compareGroups compares the replicas of each group, and returns the comparisons that succeeded. It stops at the first
-// group that cannot be compared.
+// group that cannot be compared, except in a rollback.
 func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placement) ([]*comparison, error) {
-	comparer, room := j.comparerFor(j.id), semaphore.NewWeighted(hashedBytes)
-	if comparer.giveUpOn(sortedKeys(s.down)...); j.course.action == actionBack {
+	comparer, goingBack := j.comparerFor(j.id), j.course.action == actionBack
+	if comparer.giveUpOn(sortedKeys(s.down)...); goingBack {
 		comparer.persistence, comparer.returned = min(j.patience, callTimeout), j.rolled
 	}
-	results, least := make([]*comparison, len(groups)), int64(hashedBytes/min(max(len(groups)/32, fewestShares), mostShares))
-	work, ctx := errgroup.WithContext(ctx)
+	results, leads := make([]*comparison, len(groups)), make([]*Replica, len(groups))
 	for i, p := range groups {
-		lead, bytes := s.leads[p.Group], int64(hashedBytes)
-		if lead != nil && lead.ThinSnapshot { // A thin snapshot's size says nothing about the state's size.
-			bytes = min(max(lead.LogBytes, hashedBytes/fewestShares), hashedBytes)
-		} else if lead != nil {
-			bytes = lead.bytesToHash(least)
-		}
-		bytes = min(bytes, hashedBytes/2)
-		if err := cmp.Or(j.paused(), room.Acquire(ctx, bytes)); err != nil {
-			work.Go(func() error { return err })
-			break
-		}
-		work.Go(func() (err error) {
-			defer room.Release(bytes)
-			results[i], err = comparer.compare(ctx, p, lead)
-			return err
-		})
+		leads[i] = s.leads[p.Group]
 	}
-	err := work.Wait()
+	var failures atomic.Int32
+	err := hashInTurn(ctx, leads, j.paused, func(ctx context.Context, i int) (err error) {
+		if results[i], err = comparer.compare(ctx, groups[i], leads[i]); err != nil && goingBack && failures.Add(1) < fewestShares {
+			return nil
+		}
+		return err
+	})
 	results = slices.DeleteFunc(results, func(c *comparison) bool { return c == nil })
 	discountChance(results)
 	return results, err
+}
+
+// hashInTurn calls compare for each of one host's groups, as many at a time as their sizes allow, until compare or
+// paused returns an error. views has a report of each group, or nil.
+func hashInTurn(ctx context.Context, views []*Replica, paused func() error, compare func(ctx context.Context, i int) error) error {
+	room, least := semaphore.NewWeighted(hashedBytes), int64(hashedBytes/min(max(len(views)/32, fewestShares), mostShares))
+	work, ctx := errgroup.WithContext(ctx)
+	for i, view := range views {
+		bytes := view.bytesToHash(least)
+		if view != nil && view.ThinSnapshot { // A thin snapshot's size says nothing about the state's size.
+			bytes = max(view.LogBytes, hashedBytes/fewestShares)
+		}
+		bytes = min(bytes, hashedBytes/2)
+		err := paused()
+		if err == nil {
+			err = room.Acquire(ctx, bytes)
+		}
+		if err != nil {
+			work.Go(func() error { return err })
+			break
+		}
+		work.Go(func() error {
+			defer room.Release(bytes)
+			return compare(ctx, i)
+		})
+	}
+	return work.Wait()
 }
 
 // settle acts on the comparisons: it quarantines each diverged replica, stops a group from answering if it is unknown

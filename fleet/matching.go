@@ -1,0 +1,181 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A replica matches once a comparison finds it equal to a trusted replica. A comparison that was skipped, or that could
+// not decide, is no match. If no trusted voter answers, an agreeing majority counts instead, unless a replica dissents.
+//
+// The controller compares the hosts that it restarts. In every other case the host does that itself, for as long as it
+// takes: after a fallback, a restart by hand, an old disk, or the controller's death.
+
+// referees are the other voters of a group, as far as a replica's match depends on them.
+type referees struct {
+	// trusted have a state that may be served. stopped have no state to compare, since a command has failed on them.
+	// others answer, and are neither.
+	trusted, stopped, others []afloat.HostID
+}
+
+func (s *survey) refereesOf(subject afloat.HostID, group afloat.GroupID, voters []afloat.HostID) (r referees) {
+	for _, id := range except(voters, subject) {
+		report, own := s.reports[id], s.adrift(id, group)
+		switch {
+		case report == nil:
+		case own != nil && own.Stopped != "" && report.Findings.Differences[group] == "":
+			r.stopped = append(r.stopped, id)
+		case !s.hasState(id, group), !report.hasEvidence(group):
+			r.others = append(r.others, id)
+		default:
+			r.trusted = append(r.trusted, id)
+		}
+	}
+	return r
+}
+
+// haveAllStopped reports whether the group has no state to compare with, and will have none until a build that mends
+// it serves. The voters that have stopped must make a majority with the replica in question.
+func (r referees) haveAllStopped(voters int) bool {
+	return len(r.trusted)+len(r.others) == 0 && len(r.stopped) > 0 && 2*(len(r.stopped)+1) > voters
+}
+
+// isMatch reports whether a comparison is evidence that the subject's state is right.
+func (c *comparison) isMatch(subject afloat.HostID, r referees) bool {
+	v := c.state
+	switch {
+	case c.contested, c.worst().agreement == disputed, slices.Contains(c.results.dissenters, subject):
+		return false
+	case c.varies:
+		return true
+	case !slices.Contains(v.reference, subject):
+		return false
+	case len(except(v.reference, append(slices.Clone(c.unpassed), subject)...)) > 0:
+		return true
+	}
+	return len(r.trusted) == 0 && v.agreement == agreed && len(v.reference) == c.participants &&
+		2*len(except(c.voters, slices.Concat(v.reference, r.stopped)...)) < len(c.voters)
+}
+
+// matching is the outcome of one pass over a host's replicas.
+type matching struct {
+	// settled has the groups whose replicas have matched, or need no match. compared counts the former.
+	settled  map[afloat.GroupID]bool
+	compared int
+	// skipped has the groups that a controller could not compare.
+	skipped []afloat.GroupID
+	// entries is how many entries the compared replicas have run since the host started.
+	entries uint64
+	differs bool
+}
+
+func (m *matching) has(group afloat.GroupID) bool { return m.settled[group] }
+
+// matchReplicas compares the unmatched replicas of an admitted host, and ends the probation of those that match. It
+// rebuilds those that have diverged, unless a rollout tries the build out and must see that.
+func (t *trustSearch) matchReplicas(s *survey, held []afloat.GroupStatus, tried bool) {
+	trust, gone := t.probation.read().Trust, map[afloat.GroupID]bool{}
+	for _, group := range trust.Unmatched {
+		gone[group] = true
+	}
+	unmatched := slices.DeleteFunc(slices.Clone(held), func(g afloat.GroupStatus) bool { return trust.covers(g.Group) })
+	for i := range unmatched {
+		delete(gone, unmatched[i].Group)
+	}
+	for group := range gone { // The host may have been admitted since held was listed.
+		gone[group] = t.host.Group(group).Level() == afloat.Level{}
+	}
+	_ = t.noteMatches(t.ctx, func(group afloat.GroupID) bool { return gone[group] }) // It fails only if the host is stopping.
+	for batch := range slices.Chunk(unmatched, mostShares) {                         // A group without a trusted replica waits for its own batch only.
+		m := t.compareWithReferees(s, batch, tried)
+		_ = t.noteMatches(t.ctx, m.has)
+	}
+}
+
+// beOwnCanary admits a build that no rollout has brought, on the terms on which a controller admits a canary. Replicas
+// that could not be compared hold that up for [ClientOptions.Patience].
+func (t *trustSearch) beOwnCanary(s *survey, held []afloat.GroupStatus) {
+	if slices.ContainsFunc(held, func(g afloat.GroupStatus) bool { return g.Diverged != "" }) {
+		return
+	}
+	soaked := time.Since(t.began)
+	switch m := t.compareWithReferees(s, held, false); {
+	case m.differs, len(m.settled) == 0:
+	case len(m.settled) < len(held) && (m.compared == 0 || soaked < t.client.patience):
+		_ = sleep(t.ctx, time.Since(t.began)-soaked) // Each pass hashes every replica, so leave the processors some rest.
+	case m.compared > 0 && m.entries < canaryEntries && soaked < canaryTime:
+		_ = sleep(t.ctx, canaryTime-time.Since(t.began))
+	default:
+		_ = t.admitBuild(t.ctx, false, m.has) // It fails only if the host is stopping.
+	}
+}
+
+// compareWithReferees compares some of the host's replicas once, as far as they need a match and can be compared now.
+func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStatus, tried bool) matching {
+	m := matching{settled: map[afloat.GroupID]bool{}}
+	var views []*Replica
+	for i := range replicas {
+		switch g, view := &replicas[i], briefly(&replicas[i]); {
+		case g.Diverged != "" || g.Standing == standingStale || len(g.Members) == 0:
+		case t.needsNoMatch(s, &view, tried):
+			m.settled[g.Group] = true
+		case time.Now().Before(t.notBefore[g.Group]):
+			m.differs = true
+		case g.Leader != 0 && g.Stopped == "":
+			views = append(views, &view)
+		}
+	}
+	comparer, began, admitted := t.ownComparer(), time.Now(), t.probation.read().Admitted
+	comparer.persistence = callTimeout
+	comparer.giveUpOn(sortedKeys(s.down)...)
+	var mu sync.Mutex
+	var undecided []afloat.GroupID
+	_ = hashInTurn(t.ctx, views, func() error { return nil }, func(ctx context.Context, i int) error {
+		view := views[i]
+		c, err := t.compareOwnBy(ctx, comparer, view.Group, forProbation)
+		if err != nil || c == nil {
+			t.log.Debug("a replica on probation could not be compared", "group", view.Group, "err", err)
+			return nil
+		}
+		v := c.worst()
+		if v.agreement == diverged && slices.Contains(v.dissenters, t.self.ID) && admitted && !tried {
+			t.refillInBackground(view.Group, v.reference)
+			return nil
+		}
+		// If a kind promises no equal bytes, replicas that all differ prove nothing, and they always will differ.
+		hopeless := admitted && !tried && c.complete && v.agreement == incomparable && !t.promisesEqualBytes(view.Kind)
+		mu.Lock()
+		defer mu.Unlock()
+		if hopeless || c.isMatch(t.self.ID, s.refereesOf(t.self.ID, view.Group, view.Voters)) {
+			m.settled[view.Group], m.compared, m.entries = true, m.compared+1, m.entries+c.entries
+		} else if m.differs = m.differs || v.agreement > agreed; c.complete && v.agreement > agreed {
+			undecided = append(undecided, view.Group)
+		}
+		return nil
+	})
+	for _, group := range undecided {
+		t.notBefore[group] = time.Now().Add(min(max(disputePause, soakIdleFactor*time.Since(began)), defaultCompareInterval))
+	}
+	return m
+}
+
+// needsNoMatch reports whether a replica is exempt from matching, since no comparison could show it to be wrong.
+func (t *trustSearch) needsNoMatch(s *survey, view *Replica, tried bool) bool {
+	r := s.refereesOf(t.self.ID, view.Group, view.Voters)
+	// With certificates, a host of version 0.0.6 gives its checksums only to operators, and so to a controller.
+	refuse := t.secure && len(r.trusted) > 0 && !slices.ContainsFunc(r.trusted, func(id afloat.HostID) bool { return s.reports[id].Compares })
+	return len(view.members()) < 3 || t.declaresVaryingSnapshots(view.Kind) || r.haveAllStopped(len(view.Voters)) ||
+		s.dir.Rollout == nil && !t.promisesEqualBytes(view.Kind) || refuse && (!tried || t.probation.unlisted.Load())
+}
+
+// refillInBackground has a quarantined replica fetch a peer's state. It is compared again once it has that.
+func (t *trustSearch) refillInBackground(group afloat.GroupID, from []afloat.HostID) {
+	ctx, cancel := context.WithTimeout(t.ctx, cmp.Or(t.config.ElectionTimeout, time.Second))
+	defer cancel()
+	_ = t.host.Group(group).Refill(ctx, from...) // The refill goes on after the timeout.
+}

@@ -1,0 +1,47 @@
+package fleet
+
+import (
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+func TestAGroupWithOneTrustedVoterIsNoticedEverywhereAndForwardMendsIt(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v1")
+		verify := f.write()
+		f.leaveCanaryOnProbation()
+		f.awaitHealth()
+		f.must(retry(f.ctx, forever, func() error { return f.agent(1).Ready(f.ctx) }))
+		plan := must(f.PlanForward(f.ctx, Rollout{Hosts: []afloat.HostID{3}}))
+		f.mustFail(plan.Blocked(), nil, "host 3 cannot be spared", "fewer than two voters that may lead")
+
+		f.reboot(3, "v2")
+		f.awaitStatus("status names the problem", func(st Status) bool {
+			return len(st.Problems) == 1 && mentions(st.Problems, "only one voter may lead groups 1, 2, with hosts 1, 3 on probation; run `afloat rollout forward`")
+		})
+		f.mustFail(f.SafeToStop(f.ctx, 2), nil, "no voter that may lead")
+		f.mustFail(f.agent(1).Ready(f.ctx), nil, "fewer than two voters that may lead")
+		f.must(retry(f.ctx, forever, func() error { return f.agent(2).Ready(f.ctx) }))
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.awaitTrusted()
+		verify()
+	})
+}
+
+func TestNoMoveLeavesAGroupOneTrustedVoter(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v1")
+		f.leaveCanaryOnProbation()
+		f.join(4, "b", "v2")
+		f.awaitStatus("the host has enrolled", func(st Status) bool { return len(st.Hosts) == 4 })
+		f.accept(4)
+		f.mustFail(f.ReplaceHost(f.ctx, 2, Host{ID: 4}, nil), nil, "fewer than two voters that may lead", "afloat rollout forward")
+		f.must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{1, 4}}))
+		f.must(f.ReplaceHost(f.ctx, 2, Host{ID: 4}, nil))
+		f.awaitTrusted()
+	})
+}
