@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"testing"
 
 	"github.com/afloat-raft/afloat/internal/cli/local"
@@ -15,5 +16,8 @@ func TestAnIdleFleetIsRehearsedAfterItsLogsWereCompactedForAnotherBackend(t *tes
 		r.check(client.Set(r.ctx, fmt.Sprint("key", i%10), bytes.Repeat(fmt.Append(nil, i), 4<<10)))
 	}
 	r.operate("rollout forward")
-	r.says("last commands were run again", "rollout commit", "--yes")
+	// A few commands may follow the last snapshot by chance.
+	if said := r.operate("rollout commit", "--yes"); !regexp.MustCompile(`SET: \d{2,} runs`).MatchString(said) {
+		t.Fatal(said)
+	}
 }
