@@ -92,6 +92,9 @@ func (s *survey) founding() (pending, obstacle error) {
 	_, awaited := s.waiting()
 	if groups := s.leaderless(); len(groups) > 0 {
 		obstacle = fmt.Errorf("no leader: %s; check that their hosts reach each other's Raft ports, and run this again", listed("group", groups))
+		if failure := s.foundingFailure(); failure != nil {
+			obstacle = fmt.Errorf("%w; %w", obstacle, failure)
+		}
 	}
 	return pending, cmp.Or(notAccepted(s.toAcceptForFounding(s.dir.Groups)), notAccepted(s.unaccepted(awaited)), obstacle)
 }

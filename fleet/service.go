@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // ServiceSlots is how many slots a service's keys are spread over, as in package route.
@@ -29,6 +31,10 @@ type ServiceReport struct {
 	// Consumers begin with the one that is furthest behind. A host reports 100 at most.
 	Consumers  []ConsumerLag `json:"consumers,omitempty"`
 	Migrations []Migration   `json:"migrations,omitempty"`
+	// Slots has the first and last of each range of slots, for each group that has taken no step of a move for ten
+	// seconds. That is longer than the hosts' reports are apart, so no move can make them contradict each other. It is
+	// set only in a host's report.
+	Slots map[afloat.GroupID][][2]int `json:"slots,omitempty"`
 	// DiskBytes is the size of the host's database, with all of its replicas.
 	DiskBytes uint64 `json:"disk_bytes"`
 }

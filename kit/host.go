@@ -129,7 +129,7 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 		defer close(h.done)
 		var working sync.WaitGroup
 		working.Go(func() { h.scrub(ctx, cmp.Or(config.ScrubInterval, 24*time.Hour)) })
-		working.Go(func() { monitor.run(ctx, h.levelOf, agent.AwaitsCommit) })
+		working.Go(func() { monitor.run(ctx, groups, h.levelOf, agent.AwaitsCommit) })
 		if len(s.migrations) > 0 {
 			working.Go(func() { migrator{groups, monitor.behind}.run(ctx) })
 		}

@@ -14,12 +14,15 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/move"
 	"github.com/afloat-raft/afloat/route"
 )
 
 const (
 	// samplePause is the time between two samples of the groups. Rates are computed over the last rateSamples samples.
 	samplePause, rateSamples = time.Second, 5
+	// steadyAfter is how long a group's slots must have stayed as they are before they are reported.
+	steadyAfter = 10 * time.Second
 	// maxConsumers is the most feed consumers that a host reports. There must be a limit, since callers choose the
 	// consumers' names.
 	maxConsumers = 100
@@ -49,6 +52,8 @@ type monitor struct {
 	recent []commandCount
 	// held has the migrations that some group could begin, but for the open rollout.
 	held map[string]bool
+	// founding is the initial division of the slots. It is zero until the host knows its fleet.
+	founding route.Map
 }
 
 // groupSample is the latest sample of one group.
@@ -56,6 +61,24 @@ type groupSample struct {
 	state.Stats
 	// timeSeen is when the monitor first saw the current value of Stats.Time.
 	timeSeen time.Time
+	// steadySince is since when every sample has been fresh, and has shown the same state of moves.
+	steadySince time.Time
+}
+
+// steadySlots returns the group's slots, unless they are changing or have just changed.
+func (g *groupSample) steadySlots(group afloat.GroupID, founding route.Map) (ranges [][2]int, steady bool) {
+	s := g.Moves
+	if founding.Founded == 0 || time.Since(g.steadySince) < steadyAfter || s.InDoubt || s.In.From != 0 || s.Out.Phase != move.Idle {
+		return nil, false
+	}
+	owned := s.Owned
+	if s.Version == 0 {
+		owned = founding.RangesOf(group)
+	}
+	for _, slots := range owned {
+		ranges = append(ranges, [2]int{int(slots.First), int(slots.Last)})
+	}
+	return ranges, true
 }
 
 // age returns how long ago a moment in the group's time was. An idle group's time stands still, so age adds the time
@@ -91,9 +114,13 @@ func (m *monitor) behind() map[afloat.GroupID]due { return *m.lagging.Load() }
 type levelOf func(context.Context, afloat.GroupID) uint16
 
 // run takes samples and updates the report until ctx ends. awaitsCommit is [fleet.Agent.AwaitsCommit].
-func (m *monitor) run(ctx context.Context, level levelOf, awaitsCommit func() bool) {
+func (m *monitor) run(ctx context.Context, groups groups, level levelOf, awaitsCommit func() bool) {
 	for err := ctx.Err(); err == nil; err = sleep(ctx, samplePause) {
-		m.sample()
+		if m.sample(); m.founding.Founded == 0 && len(m.groups) > 0 {
+			brief, cancel := context.WithTimeout(ctx, samplePause)
+			m.founding, _ = groups.Map(brief) // It stays zero after a failure.
+			cancel()
+		}
 		m.findBehind(ctx, level, awaitsCommit())
 		m.report.Store(m.summary())
 	}
@@ -109,9 +136,12 @@ func (m *monitor) sample() {
 			continue
 		}
 		if stats.Machine != g.Machine {
-			g = &groupSample{Stats: stats, timeSeen: time.Now()}
+			g = &groupSample{Stats: stats, timeSeen: time.Now(), steadySince: time.Now()}
 		} else if stats.Time != g.Time {
 			g.timeSeen = time.Now()
+		}
+		if err != nil || stats.Moves != g.Moves {
+			g.steadySince = time.Now()
 		}
 		for i, runs := range stats.Runs {
 			if m.runs[i] += runs; i < len(g.Runs) {
@@ -148,7 +178,7 @@ func (m *monitor) findBehind(ctx context.Context, levelOf levelOf, awaitsCommit 
 }
 
 func (m *monitor) summary() *fleet.ServiceReport {
-	r := &fleet.ServiceReport{Handlers: slices.Clone(m.service.counted), DiskBytes: m.db.DiskBytes()}
+	r := &fleet.ServiceReport{Handlers: slices.Clone(m.service.counted), DiskBytes: m.db.DiskBytes(), Slots: map[afloat.GroupID][][2]int{}}
 	now := commandCount{at: time.Now()}
 	for i := range r.Handlers {
 		h := &r.Handlers[i]
@@ -165,7 +195,10 @@ func (m *monitor) summary() *fleet.ServiceReport {
 		r.Migrations = append(r.Migrations, fleet.Migration{Name: name, Level: m.service.migrations[name].level, Held: m.held[name]})
 	}
 	lags, finished := map[state.Consumer]fleet.ConsumerLag{}, make([][]route.Range, len(m.migrations))
-	for _, g := range m.groups {
+	for group, g := range m.groups {
+		if ranges, steady := g.steadySlots(group, m.founding); steady {
+			r.Slots[group] = ranges
+		}
 		r.Outbox.Add(fleet.Outbox{Messages: g.Queued, Bytes: g.QueuedBytes, Age: g.age(g.OldestSent)})
 		r.TimersLate = max(r.TimersLate, g.age(g.NextTimer))
 		for _, lag := range g.Lags {

@@ -3,9 +3,13 @@ package kit
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -119,4 +123,49 @@ func TestAnIdleConsumerReadsNothingAndHearsOfEventsThroughAStopAndASplit(t *test
 	check(t, h.running[1].Agent().Host().Drain(h.ctx))
 	check(t, h.running[1].Close())
 	publish()
+}
+
+func TestAHostReportsAGroupsSlotsOnlyOnceTheyHaveStoppedMoving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newStepped(t, newScripted(1, 0))
+		m, moved := newMonitor(d.Service, d.fleet.DB), d.moveOf("key")
+		m.setLeads(moved.To, true)
+		go m.run(t.Context(), d.fleet, func(context.Context, afloat.GroupID) uint16 { return 1 }, func() bool { return false })
+		ranges := func(after time.Duration) int {
+			time.Sleep(after + samplePause + samplePause/2)
+			return len(m.report.Load().Slots[moved.To])
+		}
+		before := ranges(steadyAfter)
+		d.move(moved)
+		if during, after := ranges(0), ranges(steadyAfter); before != 1 || during != 0 || after != 2 {
+			t.Fatalf("the host reports %d ranges before a move, %d just after it, and %d later", before, during, after)
+		}
+	})
+}
+
+func TestInitNamesTheStateOfAnEarlierFleet(t *testing.T) {
+	h := startHosts(t, 3, 1)
+	must(h.run.Do(h.ctx, h.shop, "key", "1", nil))
+	h.awaitHealthy()
+	for _, host := range h.running {
+		must(h.show.Ask(h.ctx, host.Client(), "key", struct{}{}))
+	}
+	for id, host := range h.running {
+		check(t, host.Close())
+		check(t, os.RemoveAll(fmt.Sprint(h.dir, "/store-", id)))
+	}
+	for _, host := range h.cluster.Hosts {
+		h.start(host.ID, h.Service)
+	}
+	admin := must(fleet.NewClient(h.cluster, fleet.ClientOptions{}))
+	token := must(admin.PlanInit(h.ctx)).Token
+	ctx, stop := context.WithCancel(h.ctx)
+	var founding sync.WaitGroup
+	defer founding.Wait()
+	defer stop()
+	founding.Go(func() { _, _ = admin.Init(ctx, token) })
+	h.await("status names the files", func() bool {
+		st, _ := admin.Status(h.ctx)
+		return strings.Contains(fmt.Sprint(st.Problems), "files")
+	})
 }

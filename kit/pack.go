@@ -102,8 +102,11 @@ func (l *lane) write(ctx context.Context, command []byte, generation uint64) (af
 func (l *lane) send(ctx context.Context, entry []byte, generation uint64) (afloat.Result, error) {
 	req := afloat.Request{Command: entry, Level: l.level, Timed: true}
 	return unlessMoved(ctx, l.client, l.slots, destination{l.group, generation}, func(ctx context.Context) (res afloat.Result, err error) {
-		if l.indexed {
-			return l.client.groups.Do(ctx, l.group, req)
+		for l.indexed {
+			// The request id only serves to get the index. The commands have ids of their own, so they can be sent again.
+			if res, err = l.client.groups.Do(ctx, l.group, req); !errors.Is(err, afloat.ErrResultLost) && !errors.Is(err, afloat.ErrTooOld) {
+				return res, err
+			}
 		}
 		res.Data, err = l.client.groups.Write(ctx, l.group, req)
 		return res, err

@@ -35,3 +35,24 @@ func TestAPositionFromBeforeAMoveMakesAPeekLinearizable(t *testing.T) {
 		}
 	}
 }
+
+// forgetful loses the result of every other write with a request id.
+type forgetful struct {
+	*memoryFleet
+	calls *int
+}
+
+func (f forgetful) Do(ctx context.Context, group afloat.GroupID, req afloat.Request) (afloat.Result, error) {
+	res, err := f.memoryFleet.Do(ctx, group, req)
+	if *f.calls++; *f.calls%2 == 1 {
+		return afloat.Result{}, afloat.ErrResultLost
+	}
+	return res, err
+}
+
+func TestACommandWithAPositionIsAnsweredThoughItsEntrysResultWasNotKept(t *testing.T) {
+	d := newDesk(t)
+	if got, _, err := d.run.DoWithPosition(t.Context(), &Client{groups: forgetful{d.fleet, new(0)}}, "key", "1", []Step{countA, scan}); got != "a=1 " {
+		t.Fatalf("the command gives %q, %v", got, err)
+	}
+}

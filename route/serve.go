@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 
 	"github.com/afloat-raft/afloat"
@@ -166,7 +168,7 @@ func ServeClients(agent *fleet.Agent, admit Admit, permit Permit) *Client {
 		var a answer
 		var call call
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 2*afloat.MaxCommandBytes)).Decode(&call); err != nil {
-			a.Failure, a.Message = invalid, err.Error()
+			a.fail(&call, unreadable(err))
 		} else if err := c.permitted(r.Context(), agent.Caller(r), &call, permit); errors.Is(err, fleet.ErrDenied) {
 			agent.Refuse(w, err)
 			return
@@ -180,6 +182,14 @@ func ServeClients(agent *fleet.Agent, admit Admit, permit Permit) *Client {
 		_ = json.NewEncoder(w).Encode(a) // It fails only if the caller has gone away.
 	}))
 	return c
+}
+
+// unreadable returns the refusal of a call that could not be decoded. One that has only broken off is worth a retry.
+func unreadable(err error) error {
+	if _, ofNetwork := errors.AsType[net.Error](err); ofNetwork || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%s: %w", err.Error(), afloat.ErrUnavailable)
+	}
+	return fmt.Errorf("%s: %w", err.Error(), afloat.ErrInvalid)
 }
 
 func (c *Client) permitted(ctx context.Context, caller certs.Identity, call *call, permit Permit) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/move"
 )
 
 // gauges is what a machine keeps in memory for monitoring. No entry's outcome depends on it.
@@ -76,6 +77,8 @@ type Stats struct {
 	NextTimer  uint64
 	Lags       []Lag
 	Migrations []Migrated
+	// Moves is the group's state of moves, which must not be modified.
+	Moves *move.State
 }
 
 // Lag is how far a consumer is behind. Events counts the events that it has not handled, and Lost those among them that
@@ -110,7 +113,7 @@ func (db *DB) Stats(group afloat.GroupID, migrations []string, last Stats) (Stat
 	}
 	defer m.account()
 	s := Stats{
-		Machine: m, Version: m.version, Time: m.head.time, Runs: slices.Clone(m.runs),
+		Machine: m, Version: m.version, Time: m.head.time, Runs: slices.Clone(m.runs), Moves: m.moves.State(),
 		Queued: m.head.queued, QueuedBytes: uint64(m.backlog.bytes), OldestSent: m.backlog.oldest(), NextTimer: m.timers.next,
 	}
 	for consumer := range m.consumers {
