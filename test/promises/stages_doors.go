@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"regexp"
 	"slices"
@@ -75,7 +76,14 @@ var batchesLine = regexp.MustCompile(`(?m)^\w+_batches_total\S* (\d+)`)
 
 // batches returns how many batches the rig's own proxy says that it has sent, or -1.
 func (r *run) batches() int64 {
-	resp, err := (&http.Client{Timeout: replyTimeout}).Get("http://" + sideMetrics + "/metrics")
+	client, page := &http.Client{Timeout: replyTimeout}, url.URL{Scheme: "http", Host: sideMetrics, Path: "/metrics"}
+	if password := currentPassword(); password != "" { // The metrics then need what a client needs.
+		page.User = url.UserPassword("", password)
+		if r.tls {
+			page.Scheme, client.Transport = "https", &http.Transport{DisableKeepAlives: true, TLSClientConfig: r.credential("client")}
+		}
+	}
+	resp, err := client.Get(page.String())
 	if err != nil {
 		return -1
 	}

@@ -201,6 +201,9 @@ func readiness(r *run) {
 		up(h)
 		r.awaitReady(h)
 		r.awaitReady(without(hosts, h)...)
+		if spoil != nil {
+			r.heal() // An old or new store has to be accepted before the next disk is lost.
+		}
 	}
 	r.heal()
 }
