@@ -31,7 +31,7 @@ func (r *replica) compactForMirror() (done bool) {
 	current := *r.node.Snapshot()
 	r.shard.touch(r)
 	var keep uint64
-	if r.machine.Kind().Level > r.level.App {
+	if r.shard.config.Rehearses && r.machine.Kind().Level > r.level.App {
 		keep = rehearsalEntries
 	}
 	switch {
