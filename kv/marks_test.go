@@ -136,3 +136,12 @@ func TestUnmarkedWritersAreListedForAnHourWhetherOrNotTheyAreAllowed(t *testing.
 		})
 	}
 }
+
+func TestALibraryThatIsKnownToResendCannotWriteAtADoorAsTheUserNoResend(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		for library, want := range map[string]string{"go-redis(,go1.26)": unsafeWrite, "redis-py": unsafeWrite, "ioredis": unsafeWrite, "other": ":"} {
+			s.atNewDoor().sendUnmarked("AUTH no-resend any").expect("+OK").named(library).sendUnmarked("INCR b", "GET a").expect(want, "$-1").send("INCR b").expect(":")
+		}
+	})
+}

@@ -1,6 +1,11 @@
 package front
 
-import "github.com/afloat-raft/afloat/kv/internal/resp"
+import (
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
 
 // Redis libraries resend a write when a connection breaks, and a proxy cannot tell that from another caller's equal
 // write. So a write runs only if its client shows that it cannot count twice. It must have a request id, or be marked
@@ -19,6 +24,16 @@ const (
 
 // noResendUser is the user name by which any client can promise never to send a write again. Its password is the usual one.
 const noResendUser = "no-resend"
+
+// resenders are the libraries that cannot keep that promise, since their cluster clients resend whatever their options say.
+var resenders = []string{"go-redis", "redis-py", "ioredis"}
+
+// neverResends reports whether the client has promised that, and has not named a library that is known to break it.
+// A host's own server believes any library, since a wrapped one could not follow its redirects.
+func (c *conn) neverResends() bool {
+	named := func(library string) bool { return strings.HasPrefix(c.Library, library) }
+	return c.NoResend && (c.front.InvitesRetries || !slices.ContainsFunc(resenders, named))
+}
 
 var replyUnsafe = resp.Error("UNSAFE not run: this client might send a write twice. " +
 	"With redis-cli or redis-benchmark, add: --user no-resend -a PASSWORD (any word, if there is none). " +
@@ -40,7 +55,7 @@ func markOf(name []byte) (m mark) {
 // admits reports whether a read or a write may run. A write must show that it cannot be a resend, unless the options
 // allow any write. Either way, the client of a write that does not show it is recorded for the status.
 func (c *conn) admits(r *request) bool {
-	if r.Reads() || r.ID.Seq != 0 || r.mark != unmarked || c.NoResend {
+	if r.Reads() || r.ID.Seq != 0 || r.mark != unmarked || c.neverResends() {
 		return true
 	}
 	c.noteUnmarkedWrite()
