@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/afloat-raft/afloat/kv/internal/command"
 )
@@ -53,16 +52,5 @@ func TestAReadThatComesAgainDoesNotSeeTheWriteWithAnIDBehindIt(t *testing.T) {
 		for range 2 {
 			_ = s.terminal(1).sendUnmarked("GET a", "ONCE 1 1 0 0 INCR a").expect("$-1", ":1").Close()
 		}
-	})
-}
-
-// go-redis gives all of a pipeline's replies 5 s. Below level 3 one slot's writes commit one after another.
-func TestALongPipelineOfGoRedisGetsNoError(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		const adds = 1000
-		s.slowDown()
-		c := s.atNewDoor()
-		_ = c.SetDeadline(time.Now().Add(5 * time.Second))
-		c.send(slices.Repeat([]string{"INCR b"}, adds)...).expect(slices.Repeat([]string{":"}, adds)...)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -77,5 +78,38 @@ func TestAWrappedGoRedisCallsAWriteWithAnIDUnknownIfItsResendCannotConnect(t *te
 	first.answer(":1\r\n")
 	if err := receive(t, ended); !errors.Is(err, goredis.ErrUnknown) {
 		t.Errorf("the applied write got %v", err)
+	}
+}
+
+// go-redis gives all of a pipeline's replies 5 s. Below level 3 one slot's writes commit one after another.
+func TestALongPipelineOfGoRedisGetsNoError(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this takes over 5 s, since go-redis shares its timers, and so cannot run on the fake clock")
+	}
+	t.Parallel()
+	const adds = 1000
+	s := newStage(t, ServerOptions{})
+	s.slowDown()
+	_, door := s.door()
+	add := func(ctx context.Context, key string, o *redis.Options) (sum int64, err error) {
+		c := goredis.Wrap(redis.NewClient(o))
+		defer c.Close()
+		var last *redis.IntCmd
+		_, err = c.Pipelined(ctx, func(p redis.Pipeliner) error {
+			for range adds {
+				last = p.Incr(ctx, key)
+			}
+			return nil
+		})
+		return last.Val(), err
+	}
+	began := time.Now()
+	if sum, err := add(t.Context(), "b", &redis.Options{Addr: door}); err != nil || sum != adds || time.Since(began) <= 5*time.Second {
+		t.Errorf("after %v the sum is %d: %v", time.Since(began), sum, err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := add(ctx, "a", &redis.Options{Addr: door, ContextTimeoutEnabled: true}); err == nil {
+		t.Error("a pipeline has outlasted its context")
 	}
 }

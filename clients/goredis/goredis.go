@@ -26,16 +26,17 @@ var ErrUnknown = errors.New("UNKNOWN the command was sent once, and its reply wa
 //
 // Wrap turns off a cluster client's reads from replicas, and the full duplex of AutoPipeline, whose other options must
 // be in the client's AutoPipelineOptions. It panics for a client that spreads keys over servers by itself, such as a
-// [redis.Ring].
+// [redis.Ring]. Unless ContextTimeoutEnabled is set, ReadTimeout and WriteTimeout limit each silence, and not a whole
+// pipeline.
 //
 // The wrapper changes a command's first argument while the command runs. So concurrent calls of Do must not share one
 // slice.
 func Wrap[C interface{ AddHook(redis.Hook) }](client C) C {
-	setOptions(client)
+	dialing := sockets{patient: !setOptions(client)}
 	client.AddHook(hook{})
-	client.AddHook(showSockets{})
+	client.AddHook(dialing)
 	if cluster, ok := any(client).(interface{ OnNewNode(func(*redis.Client)) }); ok {
-		cluster.OnNewNode(func(node *redis.Client) { node.AddHook(showSockets{}) })
+		cluster.OnNewNode(func(node *redis.Client) { node.AddHook(dialing) })
 	}
 	return client
 }

@@ -7,18 +7,22 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// setOptions makes a client send all of a caller's commands by one proxy, and only after the hooks have seen them.
-func setOptions(client any) {
+// setOptions makes a client send all of a caller's commands by one proxy, and only after the hooks have seen them. It
+// reports whether the client gives its sockets the deadlines of contexts.
+func setOptions(client any) (followsContexts bool) {
 	switch c := client.(type) {
 	case interface{ Options() *redis.Options }:
 		useHalfDuplex(client, c.Options())
+		return c.Options().ContextTimeoutEnabled
 	case interface{ Options() *redis.ClusterOptions }:
 		// The "replicas" are other proxies, and commands that go by two proxies keep no order.
 		if o := c.Options(); o.ReadOnly {
 			o.ReadOnly, o.RouteByLatency, o.RouteRandomly = false, false, false
 		}
 		useHalfDuplex(client, c.Options())
+		return c.Options().ContextTimeoutEnabled
 	case *redis.Conn, *redis.Tx:
+		return true // That is not known.
 	default:
 		panic(fmt.Sprintf("goredis: a %T may send one slot's commands by two proxies; a proxy serves every key, so use a Client or a ClusterClient", client))
 	}
