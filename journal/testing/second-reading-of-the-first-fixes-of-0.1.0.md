@@ -15,6 +15,11 @@ The reader is a model that wrote none of these changes. It read every hunk that 
 | `TestTimeNeverGoesBackEvenIfEveryClockDoes`, `TestTwoClocksThatDisagreeGiveNoTimeIfNobodyCarriesIt` | The hosts restart together, so that none carries the time. | Yes. That keeps the clocks' fault in force. Without the restart the second case must now be served, which a new test demands. |
 | `TestAnArchiveIsPrunedByAgeAndAFenceEndsIt` | The writer stops before the fence, since a fenced fleet refuses it. | **Slightly weaker:** the fence no longer meets an archiver that has new writes to store. The scripts `restore/8` and `record/12` still write after a fence. |
 | the harness of package `fleet` | It sets `hostsCannotFork`, so its commits go on without a rehearsal. | As strict as before, but **only `fleet/rehearse_test.go` and the tests of real processes meet the new refusal.** The switch is in the product's code. |
+| `TestAKindThatCannotBeComparedRollsWithoutAnAlarm` | It became three tests: an undeclared kind now halts its canary, and goes on with `--no-compare`. | Stricter, since the old demand was the bug. One assertion is lost: that a kind with a checksum gets no notice of "could not be compared". Its rollout would now halt, so that is implied. |
+| `TestSnapshotsThatDifferInOneGroupProveNothingInAnother` | It demands that halt. | Yes. The notice and the health are checked as before. |
+| `TestAHostThatHasNoDirectoryLeadsNoGroup` | It became two tests, since a host on a new disk now yields by probation. | Yes. The first keeps the old rule by erasing only the directory's copy, and the second keeps the old fault. |
+| `TestAComparisonFromBeforeARefillSetsNoReplicaAside` | Host 3 has its other build from the founding on, since a restart on it now begins a probation. | Yes. No assertion changed. |
+| `kit/shape_test.go` | A field tagged `-` became one named `-`, since the former is now refused. | Yes. |
 | promise 422, "an idle fleet commits without a rehearsal" | It no longer holds. | The old behaviour was the bug. No stage checked that half. |
 | three planted bugs in the rollback | They were moved to the changed line. | Each removes the same guard, and now also the check of an unread copy. Their checks were not run again. |
 
