@@ -10,7 +10,7 @@ import (
 )
 
 // A host that fills up fails its existing groups too, so a replica is placed only where it fits. Sizes are estimates,
-// and omit a state machine's own files. So a move also removes its learners again if their host fills up anyway.
+// so a move also removes its learners again if their host fills up anyway.
 
 // spareBytes is the free space that a host must keep in addition to the room for compaction. It covers the margin at
 // which the host reports a full disk, and one log file that it cannot delete yet.
@@ -29,7 +29,7 @@ func (s *survey) sizeOf(group afloat.GroupID) size {
 	if lead == nil {
 		return size{}
 	}
-	return size{lead.SnapshotBytes, lead.LogBytes}
+	return size{max(lead.SnapshotBytes, lead.FileBytes), lead.LogBytes}
 }
 
 // unpackedBytes is the uncompressed size of the snapshot and log that a replica's state was built from.

@@ -45,6 +45,7 @@ func (s *Service) open(storage Storage, log *slog.Logger, report func(afloat.Gro
 	}
 	return afloat.Kind{
 		Name: s.Name, Level: s.Level, MinLevel: s.MinLevel, MinProtocol: protocolWithTime, ConcurrentQueries: true, SetAside: db.SetAside,
+		Size: db.Size, Room: db.Room,
 		OpenDisk: func(_ context.Context, r statemachine.Replica) (statemachine.OnDisk, afloat.Stamp, error) {
 			return db.Open(r.Group, rules{s}, report)
 		},
@@ -103,6 +104,7 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	options.Cuts = map[string]fleet.Cuts{s.Name: ownCuts}
 	maps.Copy(options.Cuts, otherCuts)
 	options.Closures, options.Service = duties.mover, monitor.report.Load
+	db.WaitForSpace(true)
 	agent, err := fleet.Start(config, options)
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -144,6 +146,7 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 // returned, that work may be waiting for its lock, and the handler may yet use the database, which therefore stays open.
 // The log has all that the database lacks, as after a crash.
 func (h *Host) shutDown(working *sync.WaitGroup, log *slog.Logger) error {
+	h.db.WaitForSpace(false)
 	err := h.agent.Close()
 	if h.db.HasOpenMachines() {
 		log.Error("a handler is stuck, so the database stays open until the process ends")
@@ -196,6 +199,7 @@ func (h *Host) Err() error { return cmp.Or(h.db.Err(), h.agent.Err()) }
 
 // Close stops the host. Drain it first, so that no group has to elect a leader.
 func (h *Host) Close() error {
+	h.db.WaitForSpace(false)
 	_ = h.agent.Close() // Its error is part of closeErr.
 	<-h.done
 	return h.closeErr

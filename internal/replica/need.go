@@ -38,7 +38,7 @@ type needs struct {
 func (r *replica) requestSnapshot(n need) {
 	// A replica without any entry ignores a request for a full snapshot, since the group's first snapshot must not be
 	// replaced before every initial member has it.
-	if n.full && !r.node.Blank() {
+	if n.full && !r.node.Blank() && r.claimRoomForCopy() {
 		r.fullUntil = r.shard.host.In(raft.Memory)
 	}
 	if n.index == 0 || n.urgent && n.index <= r.node.Snapshot().Index {

@@ -75,13 +75,37 @@ func (s *Shard) lacksRoomFor(m *raft.Message) bool {
 	return false
 }
 
+// fileBytes returns the size of the state that the state machine keeps in its own files, or 0 if it does not say.
+func (r *replica) fileBytes() int64 {
+	if size := r.machine.Kind().Size; size != nil {
+		return size(r.group)
+	}
+	return 0
+}
+
+// claimRoomForCopy reports whether the store has room for a full snapshot, in place of one that omits the state
+// machine's own files. Until it has, the replica goes on taking thin ones.
+func (r *replica) claimRoomForCopy() bool {
+	h, bytes := &r.shard.host, r.fileBytes()
+	if bytes == 0 || !r.thins() || r.shard.store.ClaimCopy(r.group, bytes, h.Span(raft.Memory)) || r.holdsCopy() {
+		r.roomlessUntil = 0
+		return true
+	}
+	r.roomlessUntil = h.In(raft.Memory)
+	return false
+}
+
 // hasRoomToPull reports whether an offered snapshot fits on the disk. A full host takes only a snapshot that frees
 // space, or repairs damage.
 func (r *replica) hasRoomToPull(offer *backend.Snapshot) bool {
+	needed := offer.Size
+	if r.machine.Kind().Size != nil { // The state machine's own files then grow to that size too.
+		needed += max(0, offer.Size-r.fileBytes())
+	}
 	switch space := &r.shard.space; {
 	case space.Full && !r.blocked():
-		return offer.Size <= min(space.SnapshotBytes, r.storedBytes())
-	case offer.Size > space.SnapshotBytes:
+		return needed <= min(space.SnapshotBytes, r.storedBytes())
+	case needed > space.SnapshotBytes:
 		r.createLater(fmt.Errorf("the disk has no room for the leader's snapshot of %d MiB", offer.Size>>20))
 		return false
 	}

@@ -118,6 +118,7 @@ func (r *replica) status() Status {
 	st.OtherHistory, st.Files, st.Rates = r.strangerHosts(), r.filesBeyondLog(), r.rates()
 	st.Received = r.received
 	st.SnapshotBytes, st.LogBytes = r.node.Snapshot().Size, r.logBytes-r.bytesAtSnapshot
+	st.FileBytes = r.fileBytes()
 	st.PackedBytes = r.packedBytes
 	if p := r.pull; p != nil {
 		st.PulledBytes = p.pulledBytes(r.shard.host.Limits.ChunkBytes)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -68,6 +69,10 @@ type space struct {
 	// next reserves the next snapshot for the group with the oldest log, among those that were refused one for lack of
 	// space.
 	next claim
+	// copies has the groups that store a copy of their state machine's own files. roomBytes is the space that one such
+	// copy may take, and spareBytes the space that can be taken without refusing writes.
+	copies                map[backend.GroupID]copyClaim
+	roomBytes, spareBytes int64
 	// undeletable has the abandoned backends whose deletion has ever failed, and when each is tried again.
 	undeletable map[record.Place]time.Duration
 }
@@ -126,6 +131,36 @@ func (s *Store) admitSnapshot(g backend.GroupID, bytes int64) bool {
 	if first {
 		*next = claim{}
 	}
+	return true
+}
+
+// copyClaim is the room for one full snapshot of a state machine that keeps its own files. It lapses unless renewed.
+type copyClaim struct {
+	bytes int64
+	until time.Duration
+}
+
+// ClaimCopy reports whether a group may store a full snapshot of a state that is otherwise only in its state machine's
+// own files. Such a snapshot frees nothing, so several are stored at once only if the host does not become full by that.
+// The claim lasts for the given time, and is renewed by each call.
+func (s *Store) ClaimCopy(g backend.GroupID, bytes int64, lasts time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, copies := s.options.Now(), s.space.copies
+	if mine, renews := copies[g]; s.space.judged && (!renews || now >= mine.until) {
+		maps.DeleteFunc(copies, func(_ backend.GroupID, c copyClaim) bool { return now >= c.until })
+		all, limit := bytes, s.space.roomBytes
+		for _, c := range copies {
+			all, limit = all+c.bytes, s.space.spareBytes
+		}
+		if all > limit {
+			return false
+		}
+	}
+	if copies == nil {
+		s.space.copies = map[backend.GroupID]copyClaim{}
+	}
+	s.space.copies[g] = copyClaim{bytes, now + lasts}
 	return true
 }
 
@@ -259,6 +294,11 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	if beside = beside && r.Mirror.Exists(); awaited {
 		mirrorRoom -= s.mirrorBytes(record.Place{Backend: r.Evicted})
 	}
+	// A state machine's own files may be on this disk or on another. In both cases the smaller room decides on writes.
+	ownRoom := room
+	for _, otherRoom := range s.options.OtherRooms {
+		room = min(room, otherRoom())
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -304,6 +344,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	next.Full = next.Exhausted || room < writesNeed && (last.Full || !relief)
 	next.SnapshotBytes = max(0, freeBytes+reserve.Left(folder.BulkAllowance))
 	s.verdict.Store(&next)
+	s.space.roomBytes, s.space.spareBytes = ownRoom, room-mirrorNeeds
 
 	// A compaction takes space before it frees more, so that time does not count as a shortage, unless writes to the
 	// primary backend or the second backend are being refused.

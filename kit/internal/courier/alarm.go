@@ -80,6 +80,7 @@ func (c *Courier) ring(group afloat.GroupID, a *alarm) {
 			wait = min(max(left, shortestSleep), longestSleep)
 			return nil
 		}
+		tick.Frees = w.ForgetAt <= uint64(now.UnixNano()) // Keys must expire on a full disk too, or it would stay full.
 		_, err = state.Outcome(c.fleet.Write(ctx, group, tick))
 		return err
 	})

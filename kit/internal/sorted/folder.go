@@ -84,7 +84,7 @@ func (r *Run) Delete() {
 	r.close()
 	files := r.folder.files
 	files.Fuse.Change(func() error {
-		if r.Bytes >= BulkBytes {
+		if r.Bytes >= BulkBytes && (files.Scarce == nil || !files.Scarce()) {
 			return disk.RemoveInSteps(files.Bulk, r.path())
 		}
 		return files.FS.Remove(r.path())

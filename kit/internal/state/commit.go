@@ -34,6 +34,8 @@ type series struct {
 	// since the last deletion, and can be read without mu.
 	clears  uint64
 	isWrong atomic.Bool
+	// runBytes and pebbleBytes are the sizes of the group's sorted files, and of its part of Pebble's tables.
+	runBytes, pebbleBytes atomic.Int64
 }
 
 func (s *series) damaged() error {
@@ -98,7 +100,7 @@ func (s stored) loadShelves() error {
 		return pebbledb.Classify(err)
 	}
 	shelves, err := readShelves(row, s.db.runs)
-	s.series.shelving = newShelving(shelves)
+	s.series.setShelves(shelves)
 	return pebbledb.Classify(err)
 }
 
@@ -127,7 +129,8 @@ func (s stored) commit(b *pebble.Batch, edit func([]shelf) ([]shelf, bool)) erro
 		if err := b.Commit(pebble.NoSync); err != nil {
 			return err
 		}
-		series.commits, series.shelving = series.commits+1, newShelving(shelves)
+		series.commits++
+		series.setShelves(shelves)
 		db.retire(old, shelves)
 		s.beginMerges()
 		return b.Close()

@@ -67,6 +67,7 @@ type DB struct {
 
 	*opening
 	memory
+	diskSpace
 	// maxLoose is how many row changes one of a group's LSM trees may keep in Pebble before they are moved into a
 	// sorted file: see shelves.go.
 	maxLoose  uint64
@@ -88,7 +89,8 @@ type opening struct {
 // replicas fetch their state from their peers.
 func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB, error) {
 	opened := time.Now()
-	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, files: files, dir: dir, cacheBytes: cacheBytes, log: log}
+	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, dir: dir, cacheBytes: cacheBytes, log: log}
+	db.files = db.drawingOnReserve(files)
 	db.cached.limit, db.pending.limit, db.filters.limit, db.building = cacheBytes, cacheBytes/2, cacheBytes/2, make(chan struct{}, 1)
 	db.writers = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/8))
 	db.maxLoose, db.merging = uint64(min(max(cacheBytes>>14, 64), 1024)), newMerging()
@@ -99,6 +101,7 @@ func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB,
 	if err != nil {
 		return nil, fmt.Errorf("open the kit's folder: %w", err)
 	}
+	db.reserve.Measure()
 	if err = db.open(); errors.Is(err, errDamaged) || errors.Is(err, backend.ErrDamaged) {
 		log.Error("the kit's database is damaged, so it is set aside, and its groups will be refilled", "dir", dir, "err", err)
 		if err = db.setAside(engineFolder, engineFolder); err == nil {
@@ -108,7 +111,8 @@ func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB,
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the kit's database in %s: %w", dir, err), db.lock.Close())
 	}
-	db.watching.Go(func() { db.guard.Watch(db.engine, func(*pebble.Metrics) {}) })
+	db.opened.Store(true)
+	db.watching.Go(func() { db.guard.Watch(db.engine, func(*pebble.Metrics) { db.reshaped.Store(true) }) })
 	return db, nil
 }
 
@@ -159,9 +163,11 @@ func (db *DB) create() error {
 // each lookup would read its indexes and filters again.
 const leastBlockBytes = 4 << 20
 
+func (db *DB) memtableBytes() int64 { return min(max(db.cacheBytes/8, 256<<10), 64<<20) }
+
 // openEngine opens Pebble, and checks that no group lacks a commit.
 func (db *DB) openEngine(folder string, readOnly bool) (err error) {
-	files := &pebbledb.Files{Dir: db.path(folder), FS: db.files, Bulk: pacedFS{db.files, db}, ReadOnly: readOnly}
+	files := &pebbledb.Files{Dir: db.path(folder), FS: db.files, Bulk: pacedFS{db.files, db}, ReadOnly: readOnly, Scarce: db.scarce.Load}
 	files.OnRefusal = func(err error) {
 		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) { // Other errors, such as too many open files, say nothing of the file.
 			noteDamage(files, err)
@@ -174,7 +180,7 @@ func (db *DB) openEngine(folder string, readOnly bool) (err error) {
 	o.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { noteDamage(files, info.Details) }
 	o.EventListener.BackgroundError = func(err error) { noteFailure(files, err) }
 	// Pebble takes the room for its memtables out of the cache.
-	memtableBytes := min(max(db.cacheBytes/8, 256<<10), 64<<20)
+	memtableBytes := db.memtableBytes()
 	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = max(db.cacheBytes/8, leastBlockBytes)+2*memtableBytes, uint64(memtableBytes), 4
 	o.LBaseMaxBytes, o.CompactionConcurrencyRange = 4*memtableBytes, func() (lower, upper int) { return 1, 4 }
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Many a lookup finds nothing. The other levels inherit this.
@@ -236,6 +242,7 @@ func (db *DB) Err() error {
 // Close syncs the database if it can, and closes it. Its machines must be closed first.
 func (db *DB) Close() error {
 	db.closeOnce.Do(func() {
+		db.WaitForSpace(false)
 		_ = db.sync() // A failure is in Err.
 		db.guard.Files.Fuse.Blow(errClosed)
 		db.watching.Wait()

@@ -31,8 +31,9 @@ type Rules interface {
 type Work struct {
 	// Due is the group's time at which its leader must next write an entry to fire timers or expire idempotency keys.
 	// It is in nanoseconds since 1970, or Never.
-	Due     uint64
-	Horizon Horizon
+	// ForgetAt is that time for the keys alone.
+	Due, ForgetAt uint64
+	Horizon       Horizon
 	// Queued means that the outbox has messages that may be delivered. None has a number above Seq.
 	Queued bool
 	Seq    uint64
@@ -74,7 +75,7 @@ type Machine struct {
 	// mustSync is set by [Tx.NeverApplyAgain] until the end of the batch.
 	mustSync bool
 	// These are the amounts that this machine has last reported to the host's shared pools (memory.go).
-	cachedNoted, pendingNoted, keysNoted int
+	cachedNoted, pendingNoted, unwrittenNoted, keysNoted int
 
 	// tx is the transaction of the running handler.
 	tx         Tx
@@ -158,7 +159,7 @@ func (m *Machine) reportWork(before head) {
 	}
 	horizon, forgetAt := m.vouch()
 	w := Work{
-		Due: min(m.timers.next, forgetAt), Horizon: horizon, Queued: h.queued > 0 && !m.moves.State().HoldsMessages, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
+		Due: min(m.timers.next, forgetAt), ForgetAt: forgetAt, Horizon: horizon, Queued: h.queued > 0 && !m.moves.State().HoldsMessages, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
 		Sent: m.sent, SentAfter: before.seq, WasEmpty: before.queued == 0,
 	}
 	if h.tenure != before.tenure { // The outbox has gained or lost messages with their slots.

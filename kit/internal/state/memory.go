@@ -32,6 +32,8 @@ func (p *pool) note(noted *int, bytes int) {
 // memory has a database's pools, and the machines that share them.
 type memory struct {
 	cached, pending pool
+	// unwritten counts the changes that the database lacks, for which its disk must keep room. It has no limit.
+	unwritten pool
 	// filters accounts for the Bloom filters of idempotency keys, and keys counts the keys that they cover. building is
 	// a semaphore that lets one filter be built at a time.
 	filters, keys pool
@@ -127,6 +129,11 @@ func (m *Machine) shedCached() {
 func (m *Machine) account() {
 	m.db.cached.note(&m.cachedNoted, m.cached.bytes())
 	m.db.pending.note(&m.pendingNoted, m.pending.bytes())
+	unwritten := m.cached.dirtyBytes + m.pending.dirtyBytes
+	if m.writing != nil {
+		unwritten += m.writing.rows.chunkedBytes
+	}
+	m.db.unwritten.note(&m.unwrittenNoted, unwritten)
 }
 
 // compact reclaims some of the cache's dead space, which records leave behind when they change size.

@@ -80,7 +80,7 @@ func (s stored) beginMerges() {
 		}
 		s.db.watching.Go(func() {
 			defer s.db.release(inputs)
-			s.db.inTurn(places, func() { s.merge(inputs.shelves[0], placing) })
+			s.db.inTurn(places, func() { s.db.ifMergeFits(int64(size), func() { s.merge(inputs.shelves[0], placing) }) })
 			s.series.mu.Lock()
 			defer s.series.mu.Unlock()
 			for _, r := range on.runs[:n] {

@@ -168,12 +168,7 @@ func (db *DB) DiskBytes() (bytes uint64) {
 		return nil
 	})
 	for _, found := range db.series.Range {
-		s := found.(*series) //nolint:forcetypeassert // nothing else is put there
-		s.mu.RLock()
-		for _, r := range runsOn(s.shelving.shelves) {
-			bytes += r.Bytes
-		}
-		s.mu.RUnlock()
+		bytes += uint64(found.(*series).runBytes.Load()) //nolint:forcetypeassert // nothing else is put there
 	}
 	return bytes
 }
