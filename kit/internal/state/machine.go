@@ -95,6 +95,8 @@ type Machine struct {
 	post
 	gauges
 	captures captures
+	// lastHead is the head as it was before the entry that is being applied.
+	lastHead head
 	moves    *move.Replica
 	// reported is the last value of m.moves that was passed to the host's callback, m.report.
 	reported *move.Replica
@@ -159,7 +161,7 @@ func (m *Machine) reportWork(before head) {
 	}
 	horizon, forgetAt := m.vouch()
 	w := Work{
-		Due: min(m.timers.next, forgetAt), ForgetAt: forgetAt, Horizon: horizon, Queued: h.queued > 0 && !m.moves.State().HoldsMessages, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
+		Due: min(m.timers.earliest(), forgetAt), ForgetAt: forgetAt, Horizon: horizon, Queued: h.queued > 0 && !m.moves.State().HoldsMessages, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
 		Sent: m.sent, SentAfter: before.seq, WasEmpty: before.queued == 0,
 	}
 	if h.tenure != before.tenure { // The outbox has gained or lost messages with their slots.
@@ -228,7 +230,7 @@ func (m *Machine) applyBatch(batch []*afloat.Command) (err error) {
 }
 
 func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
-	m.cause = cause{entry: c}
+	m.cause, m.lastHead = cause{entry: c}, m.head
 	r := field.NewReader(c.Data)
 	o, founded := readOp(&r)
 	switch {

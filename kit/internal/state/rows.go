@@ -130,11 +130,15 @@ func (r *rows) release() {
 	}
 }
 
+func newChanges() *btree.BTreeG[change] {
+	return btree.NewG(8, func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 })
+}
+
 // order returns a snapshot of the changes in memory, sorted by key. Unless all is set, it is up to date only for the
 // keys for which [isCached] is true.
 func (r *rows) order(all bool) *btree.BTreeG[change] {
 	if r.ordered == nil {
-		r.ordered = btree.NewG(8, func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 })
+		r.ordered = newChanges()
 	}
 	if w := r.writing; w != nil && (!w.orderedCached || all && !w.orderedOthers) { // Its rows are older than the others, so they come first.
 		for _, p := range w.rows.unordered {

@@ -98,7 +98,11 @@ func (m *Machine) mustWriteBack() bool {
 // beginWriteBack waits for the previous write-back, and then starts one in the background. It stores the changed rows,
 // the group's counters and the position of the last applied entry in one atomic batch, and makes that durable if sync
 // is set.
-func (m *Machine) beginWriteBack(sync bool) error {
+func (m *Machine) beginWriteBack(sync bool) error { return m.writeBackThen(func(error) {}, sync) }
+
+// writeBackThen is beginWriteBack, but calls committed with the outcome before any later write-back begins. It does not
+// call it if it returns an error.
+func (m *Machine) writeBackThen(committed func(error), sync bool) error {
 	if err := m.awaitWriteBack(); err != nil {
 		return err
 	}
@@ -115,6 +119,7 @@ func (m *Machine) beginWriteBack(sync bool) error {
 		case <-w.hurry:
 			w.err = m.stored.store(&w.rows, head, generations)
 		}
+		committed(w.err)
 		close(w.committed)
 		isDurable := w.err == nil && sync && m.db.sync() == nil
 
