@@ -37,6 +37,16 @@ func TestARepairPlacesOnlyWhatFits(t *testing.T) {
 	}
 }
 
+func TestARepairCountsAStateMachinesOwnFiles(t *testing.T) {
+	s := lostHostOfFourGroups(300<<20 + spareBytes)
+	for _, lead := range s.leads {
+		lead.SnapshotBytes, lead.FileBytes = 0, 100<<20
+	}
+	if plan := s.planRepair([]afloat.HostID{3}, nil); plan.Copies != 2 {
+		t.Fatalf("the plan is: %v", plan)
+	}
+}
+
 // The first run has copied group 1 to host 4, which had just room for it, and was then paused. That copy is on the disk already.
 func TestARepairThatIsRunAgainAsksNoRoomForWhatItHasCopied(t *testing.T) {
 	file := Cluster{Hosts: hostsIn(4, 3), Groups: 1, Replicas: 3}

@@ -1,6 +1,7 @@
 package kit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type hosts struct {
 	client, shop *Client
 	// full is the host whose database can write nothing, or 0.
 	full atomic.Uint64
+	// volumes, unless nil, hold the databases of the hosts that start from now on.
+	volumes map[afloat.HostID]disk.FS
 	// scrubInterval is for the hosts that start from now on.
 	scrubInterval time.Duration
 	// skew is added to every host's wall clock.
@@ -92,7 +95,7 @@ func (h *hosts) dialAs(role certs.Role, name string) *Client {
 	return must(Dial(h.ctx, cluster))
 }
 
-// fillingFS refuses every write to a file while it is full.
+// fillingFS refuses every write to a file while full says so. It is no lack of space, for which a write would wait.
 type fillingFS struct {
 	disk.FS
 	full func() bool
@@ -115,13 +118,13 @@ func (f fillingFS) wrap(file disk.File, err error) (disk.File, error) {
 
 func (f fillingFile) WriteAt(p []byte, offset int64) (int, error) {
 	if f.full() {
-		return 0, syscall.ENOSPC
+		return 0, syscall.EROFS
 	}
 	return f.File.WriteAt(p, offset)
 }
 
 func (h *hosts) start(id afloat.HostID, s *Service) {
-	files := fillingFS{disk.OS(), func() bool { return h.full.Load() == uint64(id) }}
+	files := fillingFS{cmp.Or(h.volumes[id], disk.OS()), func() bool { return h.full.Load() == uint64(id) }}
 	host, err := Start(s, Storage{Dir: fmt.Sprint(h.dir, "/state-", id), CacheBytes: 1 << 10, FS: files},
 		afloat.Config{ID: id, Dir: fmt.Sprint(h.dir, "/store-", id), RuntimeDir: h.runtime, ScrubInterval: h.scrubInterval, Clock: h.clock, Logger: slog.New(slog.DiscardHandler)}, fleet.Options{Cluster: h.cluster})
 	check(h.t, err)

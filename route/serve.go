@@ -60,6 +60,9 @@ type answer struct {
 	Message string        `json:"message,omitempty"`
 	// Edition is the host's [Client.edition]. A host of version 0.1.0 sends none.
 	Edition uint32 `json:"edition,omitempty"`
+	// DiskFull means that a write was refused because its group has no room. It is no code of its own, because earlier
+	// clients would take that for an unknown outcome.
+	DiskFull bool `json:"disk_full,omitempty"`
 }
 
 // failure is the code under which an error travels to a client. It distinguishes only the errors that a client handles
@@ -97,6 +100,7 @@ var causes = []cause{
 
 func (a *answer) fail(c *call, err error) {
 	if a.Failure, a.Message = failed, err.Error(); c.Write != nil {
+		a.DiskFull = errors.Is(err, afloat.ErrDiskFull)
 		err = errors.Join(err, afloat.ErrUnknown) // Only an error that says so means that a write had no effect.
 	}
 	for _, cause := range causes {
@@ -124,6 +128,8 @@ func (e *hostError) Is(target error) bool {
 func (a *answer) err() error {
 	if a.Failure == "" {
 		return nil
+	} else if a.DiskFull {
+		return &hostError{a.Message, cause{a.Failure, afloat.ErrDiskFull, dispatch.Failed}}
 	}
 	for _, cause := range causes {
 		if cause.failure == a.Failure {

@@ -182,3 +182,23 @@ func TestALeaderKeepsTheLogThatIsWrittenDuringAStream(t *testing.T) {
 		t.Errorf("it needed a second snapshot, and was restored %d times", folders[3].restores)
 	}
 }
+
+func TestALeaderStoresACopyOfItsStateOnlyOnceThatFits(t *testing.T) {
+	c, folders := newStreamingTrio(t, 3)
+	size := int64(1 << 62)
+	for host := 1; host <= 2; host++ {
+		c.replica(host).machine.Kind().Size = func(backend.GroupID) int64 { return size }
+		c.hosts[host-1].shard.store.Work()
+	}
+	c.deaf = 0
+	for range 50 {
+		if c.pass(100 * time.Millisecond); c.replica(1).holdsCopy() || c.replica(2).holdsCopy() {
+			t.Fatal("a copy was stored without room for it")
+		}
+	}
+	if got := c.replica(1).status().FileBytes; got != size {
+		t.Errorf("the status gives the state's size as %d", got)
+	}
+	size = int64(len(streamedState))
+	c.refill(t, folders, streamedState)
+}
