@@ -14,15 +14,23 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// countedLoads counts the reads of single groups' logs, but for those of group 1.
+// countedLoads counts the reads of single groups' logs, but for those of group 1, and for those by which the store checks its
+// last two batches as it opens.
 type countedLoads struct {
 	backend.Backend
 	backend.LogScanner
 	loads *atomic.Int64
+	// opened is set by the first Attest, which the store calls before it gives out any replica.
+	opened *atomic.Bool
+}
+
+func (c countedLoads) Attest() error {
+	c.opened.Store(true)
+	return c.Backend.Attest()
 }
 
 func (c countedLoads) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
-	if g != 1 {
+	if g != 1 && c.opened.Load() {
 		c.loads.Add(1)
 	}
 	return c.Backend.Entries(g, first, last, maxBytes)
@@ -38,7 +46,7 @@ func TestADenseHostReplaysItsShortLogsWithoutLoadingEach(t *testing.T) {
 			if err != nil {
 				return nil, err
 			}
-			return countedLoads{b, b.(backend.LogScanner), &loads}, nil
+			return countedLoads{b, b.(backend.LogScanner), &loads, new(atomic.Bool)}, nil
 		}
 		build := afloattest.Build{Release: afloat.V2(driver), Kinds: kindOf(1, tally{})}
 		c := startCluster(t, 1, build)
