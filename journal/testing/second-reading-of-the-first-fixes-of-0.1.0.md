@@ -20,6 +20,7 @@ The reader is a model that wrote none of these changes. It read every hunk that 
 | `TestAHostThatHasNoDirectoryLeadsNoGroup` | It became two tests, since a host on a new disk now yields by probation. | Yes. The first keeps the old rule by erasing only the directory's copy, and the second keeps the old fault. |
 | `TestAComparisonFromBeforeARefillSetsNoReplicaAside` | Host 3 has its other build from the founding on, since a restart on it now begins a probation. | Yes. No assertion changed. |
 | `kit/shape_test.go` | A field tagged `-` became one named `-`, since the former is now refused. | Yes. |
+| `TestALongPipelineOfGoRedisGetsNoError` | It imitated go-redis on a bare socket, and now uses the wrapped library. | Yes. It has the same 1,000 slow writes and default options, and demands that they took over 5 s. |
 | promise 422, "an idle fleet commits without a rehearsal" | It no longer holds. | The old behaviour was the bug. No stage checked that half. |
 | three planted bugs in the rollback | They were moved to the changed line. | Each removes the same guard, and now also the check of an unread copy. Their checks were not run again. |
 
@@ -29,6 +30,6 @@ The reader is a model that wrote none of these changes. It read every hunk that 
 |---|---|
 | `TestSomeSurvivorCanRecoverAGroupWhoseLeaderDiedInAChangeOfMembers` | Its set-up waited for an entry that removes the leader, which now first demotes it. It waits for that one, and shows its bug again: both survivors refuse. |
 | two tests of slow leaders in `internal/replica/partly_known_test.go` | Deleted. `slow_leader_test.go` has the same bodies without the skipped cases. |
-| the stage `readiness` | The operator accepts a restored or emptied store before the next host goes down, as promise 78 requires. |
-| the stage `behind-doors-passwords` | It reads the proxy's metrics with TLS and the password. |
+| the stage `readiness` | The operator accepts a restored or emptied store before the next host goes down, as promise 78 requires. It passed its one run. |
+| the stage `behind-doors-passwords` | It reads the proxy's metrics with TLS and the password. It now runs to its end, and **failed its one run** on promise 114: two pipelines lost their connections while the password's file was emptied and half written. That was not traced. |
 | the scripts `clients/6` and `review/10` | They take the redis-py that the tests install, where they needed a variable. |
