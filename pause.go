@@ -83,10 +83,16 @@ func (p *Pause) Archived(ctx context.Context) error {
 	return p.host.eachShard(ctx, (*replica.Shard).Archived)
 }
 
+// AwaitApplied waits until this host's state machine has applied the log up to index. It fails on the same replicas as
+// [Group.ReadLog].
+func (g *Group) AwaitApplied(ctx context.Context, index uint64) error {
+	return g.run(ctx, replica.AwaitApplied(index))
+}
+
 // ReadLog waits until the entry at last is committed. It then passes to take the entries that follow after, up to and
 // including last, in order and about a MiB at a time. It fails if last is overwritten. It also fails on a replica that
-// is not trusted: one whose disk is old or empty, whose state differs from its peers', or whose new build is on
-// probation. Entries that were passed before a failure are still valid.
+// is not trusted: one whose disk is old or empty, whose state differs from its peers', whose state machine hangs,
+// or whose new build is on probation. Entries that were passed before a failure are still valid.
 func (g *Group) ReadLog(ctx context.Context, history Incarnation, after, last backend.Position, take func([]backend.Entry) error) error {
 	const pageBytes = 1 << 20
 	for {

@@ -52,21 +52,27 @@ type ArchivedCut struct {
 type archiver struct {
 	*Client
 	ArchiveOptions
-	store timeline.Store
+	store patientStore
 	keys  []string
 	// last is the archive's last restore point as far as the archiver knows, or nil. inDoubt means that the last
 	// attempt has failed, so that there may be a later one, such as a fence.
 	last    atomic.Pointer[timeline.Cut]
 	inDoubt bool
-	// restorable is the time of the last restore point that is usable, or the archiver's start time if it has stored
-	// none.
+	// restorable is the time of the last restore point that is usable, or else of the archive's start.
 	restorable time.Time
 	pauseLimit time.Duration
+	// someAbsent means that some host did not pause for the last cut.
+	someAbsent bool
 	// lackingSince is the start of the current run of attempts in which some group had no quorum. It is zero if there
 	// is no such run.
 	lackingSince time.Time
 	// floor is the number of the oldest restore point that pruning has chosen to keep. The pruning goroutine writes it.
 	floor atomic.Uint64
+	// full means that the store's last answer to a write was that it has no room.
+	full atomic.Bool
+	// damagedAt, unless it is 0, is the number of a cut that needs an object which is missing. The auditing goroutine
+	// writes it.
+	damagedAt atomic.Uint64
 
 	// renewing is the batch of snapshots of all groups, and mending is the batch of snapshots of the groups that have
 	// none in the archive yet. Each is nil unless it is in progress.
@@ -94,7 +100,7 @@ func (c *Client) Archive(ctx context.Context, store timeline.Store, o ArchiveOpt
 	}
 	for restorable := time.Now(); ; {
 		a := &archiver{Client: c, ArchiveOptions: o, restorable: restorable, pauseLimit: leastPauseLimit, batchEnded: make(chan struct{}, 1)}
-		a.store = patientStore{store, c.patience, a.trouble}
+		a.store = patientStore{store, c.patience, a}
 		if err := a.run(ctx, last); !errors.Is(err, timeline.ErrLeftBehind) {
 			return err
 		}
@@ -111,6 +117,7 @@ func (a *archiver) run(ctx context.Context, last *timeline.Cut) error {
 	if last != nil {
 		_ = timeline.Trace(ctx, a.store, nil, last) // Without it, no program counts until the snapshots are renewed.
 	}
+	a.restorable = a.lastRestorable(ctx, last)
 	if a.last.Store(last); a.EncryptTo != nil {
 		a.keys = a.EncryptTo.Keys()
 	}
@@ -118,6 +125,7 @@ func (a *archiver) run(ctx context.Context, last *timeline.Cut) error {
 	defer a.working.Wait()
 	defer stop()
 	a.working.Go(func() { a.keepPruning(ctx) })
+	a.working.Go(func() { a.keepAuditing(ctx) })
 	return a.keepCutting(ctx)
 }
 
@@ -234,8 +242,13 @@ func (a *archiver) cut(ctx context.Context) error {
 	} else if at.took < a.pauseLimit/8 {
 		a.pauseLimit = max(a.pauseLimit/2, leastPauseLimit)
 	}
-	if !a.goesOnWithout(behind) && err != nil {
+	if err != nil && !a.goesOnWithout(behind) {
 		return err
+	}
+	for _, l := range copies {
+		if g := last.Find(l.Group); g != nil && g.Began <= a.damagedAt.Load() {
+			l.beginAnew(at)
+		}
 	}
 	pack := timeline.NewPack(a.store, a.EncryptTo, last.Number)
 	if err := a.copyLogs(ctx, at, copies, pack); err != nil {
@@ -254,7 +267,10 @@ func (a *archiver) cut(ctx context.Context) error {
 		}
 		return err
 	}
-	a.last.Store(next)
+	if a.last.Store(next); len(behind) == 0 {
+		a.lackingSince = time.Time{}
+	}
+	a.someAbsent = len(at.absent) > 0
 	a.dropBatch(finished)
 	a.announce(ctx, at, dir, next)
 	return nil
@@ -264,7 +280,6 @@ func (a *archiver) cut(ctx context.Context) error {
 // have no quorum. It first waits for two cut intervals, since a quorum usually returns soon.
 func (a *archiver) goesOnWithout(behind []afloat.GroupID) bool {
 	if len(behind) == 0 {
-		a.lackingSince = time.Time{}
 		return false
 	}
 	if a.lackingSince.IsZero() {
@@ -304,7 +319,7 @@ func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Direc
 
 // planCopies returns a logCopy for each group in the fleet directory and each group that the application created
 // itself, ordered by id. groups has those of the latter that no paused host holds. If the only failure is that some
-// groups of the last cut have no quorum, it returns them in behind, together with the other groups' copies and the
+// groups of the last cut have no quorum, or no replica that serves, it returns them in behind, together with the other groups' copies and the
 // error.
 func (at *instant) planCopies(dir *Directory, last *timeline.Cut, groups []afloat.GroupID) (copies []*logCopy, behind []afloat.GroupID, lack error) {
 	for _, p := range dir.Groups {
@@ -317,10 +332,14 @@ func (at *instant) planCopies(dir *Directory, last *timeline.Cut, groups []afloa
 	}
 	slices.Sort(groups)
 	for _, group := range slices.Compact(groups) {
-		switch end, err := at.endOf(group); {
+		end, err := at.endOf(group)
+		if before := last.Find(group); err == nil && before != nil && before.Position() != end.Last && len(at.sources(end, end.Last.Index)) == 0 {
+			err = fmt.Errorf("group %d %w", group, errNoSource)
+		}
+		switch {
 		case err == nil:
 			copies = append(copies, at.newLogCopy(end, last.Find(group)))
-		case errors.Is(err, errNoPausedQuorum) && last.Find(group) != nil:
+		case (errors.Is(err, errNoPausedQuorum) || errors.Is(err, errNoSource)) && last.Find(group) != nil:
 			behind, lack = append(behind, group), cmp.Or(lack, err)
 		default:
 			return nil, nil, err
@@ -382,27 +401,6 @@ func (a *archiver) announce(ctx context.Context, at *instant, dir *Directory, st
 	}
 }
 
-// keepPruning periodically chooses the oldest restore point to keep. It deletes the older ones in a later round, once a
-// stored restore point has recorded that choice.
-func (a *archiver) keepPruning(ctx context.Context) {
-	for pruned := uint64(1); sleep(ctx, min(max(a.Keep/16, a.Every), time.Hour)) == nil; {
-		last := a.last.Load()
-		if last == nil || last.Fence {
-			continue
-		}
-		var err error
-		if last.Oldest > pruned {
-			if err = timeline.Prune(ctx, a.store, last); err == nil {
-				pruned = last.Oldest
-			}
-		}
-		floor, floorErr := timeline.Floor(ctx, a.store, last, a.Keep, uint64(a.Keep/a.Every))
-		if a.floor.Store(floor); ctx.Err() == nil && cmp.Or(err, floorErr) != nil {
-			a.trouble(fmt.Errorf("the archive was not pruned: %w", cmp.Or(err, floorErr)))
-		}
-	}
-}
-
 // ForgetArchive makes every host stop reporting the archive's lag. Call it once the archiver has been stopped for
 // good.
 func (c *Client) ForgetArchive(ctx context.Context) error {
@@ -419,16 +417,17 @@ func (c *Client) ForgetArchive(ctx context.Context) error {
 type patientStore struct {
 	timeline.Store
 	patience time.Duration
-	trouble  func(error)
+	archiver *archiver
 }
 
 func (s patientStore) Create(ctx context.Context, name string, data []byte) error {
 	var outcome error
 	err := retry(ctx, s.patience, func() error {
-		if outcome = s.Store.Create(ctx, name, data); errors.Is(outcome, fs.ErrExist) {
+		outcome = s.Store.Create(ctx, name, data)
+		if s.archiver.full.Store(isFull(outcome)); errors.Is(outcome, fs.ErrExist) {
 			return nil
 		} else if outcome != nil && ctx.Err() == nil {
-			s.trouble(fmt.Errorf("the archive is held up: %w", outcome))
+			s.archiver.trouble(fmt.Errorf("the archive is held up: %w", outcome))
 		}
 		return outcome
 	})

@@ -131,7 +131,10 @@ func (at *instant) add(host afloat.HostID, reply pausedHost, err error) {
 	}
 }
 
-var errNoPausedQuorum = errors.New("has no quorum of proven voters on the hosts that have paused")
+var (
+	errNoPausedQuorum = errors.New("has no quorum of proven voters on the hosts that have paused")
+	errNoSource       = errors.New("has no replica that serves: each has stopped, hangs, or is on probation")
+)
 
 // endOf returns the end of a replica's log that holds everything the group had committed at the instant. Among such
 // logs it takes the shortest, whose last entry is the most likely to be committed.

@@ -23,8 +23,8 @@ const (
 	// archiveNoteGap.
 	archiveNote, archiveNoteGap = "archive", 10 * time.Minute
 	// A host reads the logs of logsAtOnce groups at a time, and waits up to commitWait for a cut's last entry to be
-	// committed.
-	logsAtOnce, commitWait = 8, 2 * time.Second
+	// committed, and up to applyWait for it to be applied.
+	logsAtOnce, commitWait, applyWait = 8, 2 * time.Second, 10 * time.Second
 )
 
 // archivePart is what a host remembers of the archiver.
@@ -212,7 +212,11 @@ func (a *Agent) sendLog(ctx context.Context, want logRange, send func(*logPage) 
 	waiting := time.AfterFunc(commitWait, func() { cancel(errUncommitted) })
 	defer waiting.Stop()
 	err := a.host.Group(want.Group).ReadLog(ctx, want.Incarnation, want.After, want.Last, func(entries []backend.Entry) error {
-		waiting.Stop()
+		if waiting.Stop() {
+			if err := a.awaitApplied(ctx, want, send); err != nil {
+				return err
+			}
+		}
 		page := logPage{Group: want.Group}
 		for i := range entries {
 			e := &entries[i]
@@ -232,4 +236,21 @@ func (a *Agent) sendLog(ctx context.Context, want logRange, send func(*logPage) 
 		return send(&logPage{Group: want.Group, Last: want.Last})
 	}
 	return nil
+}
+
+// awaitApplied waits until this replica has applied a range, since a restore could not get past an entry on which the
+// state machine stops or hangs. Meanwhile it sends empty pages, so that the archiver does not take the host for silent.
+func (a *Agent) awaitApplied(ctx context.Context, want logRange, send func(*logPage) error) (err error) {
+	for range applyWait / answerWait {
+		turn, cancel := context.WithTimeout(ctx, answerWait)
+		err = a.host.Group(want.Group).AwaitApplied(turn, want.Last.Index)
+		late := turn.Err() != nil
+		if cancel(); err == nil || !late || ctx.Err() != nil {
+			return err
+		}
+		if err := send(&logPage{Group: want.Group, Last: want.After}); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("its state machine has not applied entry %d within %v", want.Last.Index, applyWait)
 }

@@ -43,7 +43,7 @@ func (at *instant) newLogCopy(end *afloat.LogEnd, before *timeline.Group) *logCo
 // beginAnew gives up on the entries before this restore point, and only asks for confirmation that its last entry is
 // committed.
 func (l *logCopy) beginAnew(at *instant) {
-	l.broken, l.After, l.sources = true, l.Last, at.sources(l.end, l.Last.Index)
+	l.broken, l.done, l.After, l.sources = true, false, l.Last, at.sources(l.end, l.Last.Index)
 }
 
 // copyLogs copies every group's log into pack. In each round it sends one request to each host, for all groups of which

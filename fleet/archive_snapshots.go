@@ -26,6 +26,8 @@ type snapshotBatch struct {
 	since   *timeline.Cut
 	renewal timeline.Renewal
 	ended   chan struct{}
+	// hasty means that some host was silent at that cut, so the batch does not wait long for any report.
+	hasty bool
 
 	// saved has the snapshots that were stored, or is nil if the batch has failed.
 	saved   map[afloat.GroupID]archive.Group
@@ -56,7 +58,7 @@ func (a *archiver) beginSnapshots(ctx context.Context) {
 }
 
 func (a *archiver) beginBatch(ctx context.Context, since *timeline.Cut, renewal timeline.Renewal, wanted func(*timeline.Group) bool) *snapshotBatch {
-	batch := &snapshotBatch{since: since, renewal: renewal, ended: make(chan struct{})}
+	batch := &snapshotBatch{since: since, renewal: renewal, ended: make(chan struct{}), hasty: a.someAbsent}
 	a.working.Go(func() {
 		if err := a.takeSnapshots(ctx, batch, wanted); err != nil && ctx.Err() == nil {
 			a.trouble(fmt.Errorf("no snapshots were stored: %w", err))
@@ -75,7 +77,10 @@ func (a *archiver) beginBatch(ctx context.Context, since *timeline.Cut, renewal 
 func (a *archiver) takeSnapshots(ctx context.Context, batch *snapshotBatch, wanted func(*timeline.Group) bool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pack := timeline.NewPack(a.store, a.EncryptTo, batch.since.Number)
+	store := a.store
+	store.patience = forever // No host waits for these writes, and giving up would waste the others.
+	pack := timeline.NewSpooledPack(ctx, store, a.EncryptTo, batch.since.Number)
+	defer pack.Close()
 	b := a.newBackupRun(func(group afloat.GroupID, fetch fetchGroup) error {
 		err := pack.AddSnapshot(ctx, group, fetch)
 		if pack.Err() != nil { // The archive's store has failed, so trying another host would not help.
@@ -83,6 +88,7 @@ func (a *archiver) takeSnapshots(ctx context.Context, batch *snapshotBatch, want
 		}
 		return err
 	})
+	b.hasty = batch.hasty
 	if b.survey, err = b.surveyUnforked(ctx); err != nil {
 		return err
 	}

@@ -99,6 +99,8 @@ type backupRun struct {
 	// keep stores a group's backup, replacing any earlier attempt.
 	keep  func(afloat.GroupID, fetchGroup) error
 	meter copyMeter
+	// hasty makes a survey wait only briefly for each host.
+	hasty bool
 	// survey and cuts change only while no group is being saved. cuts has, for each type of state machine, the number
 	// of its consistent snapshot across groups, or 0 for a type without [Cuts].
 	survey *survey
@@ -170,8 +172,12 @@ func (b *backupRun) surveyAgain(ctx context.Context) error {
 // surveyUnforked surveys the fleet, and fails if two separate sets of voters keep running some group. Both sets would
 // confirm a read, and one of them lacks acknowledged writes.
 func (b *backupRun) surveyUnforked(ctx context.Context) (s *survey, err error) {
+	look := b.surveyPatiently
+	if b.hasty {
+		look = b.surveyAll
+	}
 	err = b.insist(ctx, b.patience, func() error {
-		if s, err = b.surveyPatiently(ctx); err != nil {
+		if s, err = look(ctx); err != nil {
 			return final(err)
 		}
 		return s.checkNotForked()

@@ -141,7 +141,7 @@ func (d *archiveDiary) cut(c fleet.ArchivedCut) {
 	defer d.mu.Unlock()
 	state := "can be restored"
 	if len(c.Behind) > 0 {
-		state = fmt.Sprintf("is of no one instant: it lacks the newest log of %d groups that have no quorum, such as group %d", len(c.Behind), c.Behind[0])
+		state = fmt.Sprintf("is of no one instant: it lacks the newest log of %d groups that have no quorum or have stopped, such as group %d", len(c.Behind), c.Behind[0])
 	} else if !c.HasSnapshots() {
 		state = "cannot be restored, since some snapshots are not finished"
 	} else if !c.Restorable() {
@@ -195,7 +195,7 @@ the last cut as a restore would.`,
 			cmd.Printf("Later cuts, up to %s, have log from before their build served. They need --cut and --any-program, and may then restore wrongly.\n", c)
 		}
 		if c := s.Uneven; c != nil {
-			cmd.Printf("It has later log up to %s, except that of %d groups without a quorum, such as group %d. See `afloat restore --inconsistent`.\n", c, len(c.Behind), c.Behind[0])
+			cmd.Printf("It has later log up to %s, except that of %d groups that had no quorum or had stopped, such as group %d. See `afloat restore --inconsistent`.\n", c, len(c.Behind), c.Behind[0])
 		}
 		for _, note := range []struct {
 			holds bool

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/fleet/archive"
+	"github.com/afloat-raft/afloat/fleet/archive/keys"
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 )
 
@@ -124,6 +126,9 @@ func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	if err := p.catchUp(ctx); err != nil {
 		return nil, err
 	}
+	if err := p.checkKey(); err != nil {
+		return nil, err
+	}
 	if err := p.local.TryApplier(ctx, p.apply); err != nil { // This cut may have no log to apply, but one added before the fence may.
 		return nil, err
 	}
@@ -146,6 +151,23 @@ func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	return saved, p.confirm(ctx, question)
 }
 
+// checkKey fails if the promotion may have to read cuts that are added before the fence, and could not decrypt them. A
+// folder that is current has needed no key so far.
+func (p *promotion) checkKey() error {
+	cut := p.local.Cut
+	if p.noFence || p.number != 0 || len(cut.Keys) == 0 {
+		return nil
+	}
+	private, given := p.opener.(*keys.Private)
+	if !given {
+		return fmt.Errorf("%s: %w", p.store, archive.ErrNeedsKey)
+	}
+	if !slices.ContainsFunc(private.Keys(), func(key string) bool { return slices.Contains(cut.Keys, key) }) {
+		return fmt.Errorf("none of the private keys opens %s; it needs that of one of %q", cut, cut.Keys)
+	}
+	return nil
+}
+
 // hostsHaveBegun reports whether an earlier run has already bootstrapped the cluster from the restore point in the
 // standby's folder. Only that restore point can then be promoted.
 func (p *promotion) hostsHaveBegun(ctx context.Context) bool {
@@ -165,10 +187,14 @@ func (p *promotion) catchUp(ctx context.Context) error {
 		return nil
 	}
 	cut, err := p.wantedCut(ctx)
-	if err == nil {
+	// Hosts that this run cannot reach may hold the cut of a promoted folder, and a rerun for them needs that very cut.
+	keeps := err == nil && p.local.Promoted && had != nil && had.Hash != cut.Hash
+	if err == nil && !keeps {
 		err = p.local.Update(ctx, p.store, p.opener, cut)
 	}
-	if errors.Is(err, timeline.ErrOlderCut) && p.local == p.folder {
+	if keeps && had.ClusterID != cut.ClusterID {
+		return fmt.Errorf("the standby's folder is of cluster %s, and %s is the archive of cluster %s; %w", had.ClusterID, p.store, cut.ClusterID, timeline.ErrOtherCluster)
+	} else if keeps || errors.Is(err, timeline.ErrOlderCut) && p.local == p.folder {
 		p.local, _, p.removeScratch, err = p.copyOf(ctx, cut)
 	}
 	if err == nil || had == nil || ctx.Err() != nil || errors.Is(err, archive.ErrNeedsKey) || errors.Is(err, timeline.ErrOtherCluster) {

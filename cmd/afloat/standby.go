@@ -54,7 +54,7 @@ host, and ends when ` + "`afloat promote`" + ` has fenced the archive or taken t
 				return nil
 			case errors.Is(err, errAskedFor), errors.Is(err, disk.ErrLocked) && s.opened: // If the promotion is refused, the standby goes on.
 				sleepFor(ctx, standbyPoll)
-			case errors.Is(err, timeline.ErrOtherCluster), s.printed.IsZero() && !errors.Is(err, timeline.ErrEmpty) && !errors.Is(err, errTooEarly): // A flag may be wrong.
+			case errors.Is(err, timeline.ErrOtherCluster), s.printed.IsZero() && !errors.Is(err, timeline.ErrEmpty) && !errors.Is(err, errTooEarly) && !errors.Is(err, errNotYet): // A flag may be wrong.
 				return err
 			default:
 				cmd.PrintErrln(time.Now().Format(time.TimeOnly), "the standby is held up:", err)
@@ -101,7 +101,9 @@ func (s *standby) follow(ctx context.Context) error {
 
 func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 	cut, err := timeline.Newest(ctx, s.store, local.Cut)
-	if err == nil && s.printed.IsZero() {
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, timeline.ErrDamaged) || err != nil && local.Cut != nil {
+		return fmt.Errorf("%w: %w", errNotYet, err)
+	} else if err == nil && s.printed.IsZero() {
 		forgetIfDamaged(s.cmd, local)
 	}
 	for ; err == nil; cut, err = s.next(ctx, cut) {
@@ -124,6 +126,9 @@ func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 	}
 	return err
 }
+
+// errNotYet is no reason to end: the archiver may not have begun, or the standby has worked with these flags before.
+var errNotYet = errors.New("the archive cannot be read yet")
 
 var errTooEarly = errors.New("the archive does not yet have the snapshots that follow the last rollout")
 

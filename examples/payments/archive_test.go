@@ -80,6 +80,11 @@ func TestAStandbyFollowsThePageAndTheMoneyAddsUp(t *testing.T) {
 	promote := []string{"promote", "--from", store.String(), key, "--dir", standby.dir + "/copy", "--yes"}
 	tool.fails("A restore needs hosts that were started on empty folders, without `afloat init`\nThe archive was not fenced", append(promote, "--program", program)...)
 	tool.fails("name the program", append(promote, "--cluster", standby.dir+"/cluster.json")...)
+	another, err := age.GenerateHybridIdentity()
+	check(t, err)
+	check(t, os.WriteFile(live.dir+"/wrong.key", []byte(another.String()), 0o600))
+	tool.fails("The archive was not fenced", "promote", "--from", store.String(), "--key", live.dir+"/wrong.key", "--dir", standby.dir+"/copy", "--yes",
+		"--program", program, "--cluster", standby.dir+"/cluster.json") // The folder is current, since the fleet is idle.
 	awaitCut()
 	tool.fails("is encrypted", "archive", "--to", store.String())
 	tool.fails("--unencrypted", "archive", "--to", "s3://bucket")

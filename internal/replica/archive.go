@@ -91,6 +91,8 @@ func (r *replica) trustedByArchive() error {
 		return ErrProbation
 	case r.node.Standing() == backend.Stale:
 		return fmt.Errorf("the replica is stale: %w", ErrUnavailable)
+	case r.job.replica != nil && r.shard.host.Now-r.job.startedAt >= r.shard.config.RequestTimeout:
+		return fmt.Errorf("the replica's state machine hangs: %w", ErrUnavailable)
 	}
 	return nil
 }
@@ -116,6 +118,16 @@ func AwaitLog(history backend.Incarnation, after, last backend.Position) Task {
 			return raft.Waiting, nil
 		case !n.Holds(after):
 			return raft.Waiting, ErrNotInLog
+		}
+		return raft.Done, nil
+	}}
+}
+
+// AwaitApplied waits until the replica has applied the entry at index.
+func AwaitApplied(index uint64) Task {
+	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
+		if err := r.trustedByArchive(); err != nil || r.applied < index {
+			return raft.Waiting, err
 		}
 		return raft.Done, nil
 	}}

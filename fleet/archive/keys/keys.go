@@ -40,11 +40,13 @@ func (p *Public) Seal(w io.Writer) (io.WriteCloser, error) { return age.Encrypt(
 // Keys implements archive.Sealer. It returns only the start of each key, since a key has two thousand characters.
 func (p *Public) Keys() (names []string) {
 	for _, r := range p.recipients {
-		names = append(names, fmt.Sprintf("%.62s", fmt.Sprint(r)))
+		names = append(names, nameOf(r))
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+func nameOf(r age.Recipient) string { return fmt.Sprintf("%.62s", fmt.Sprint(r)) }
 
 // Private is a set of private keys. It implements archive.Opener.
 type Private struct{ identities []age.Identity }
@@ -64,6 +66,16 @@ func ReadPrivate(paths ...string) (*Private, error) {
 		p.identities = append(p.identities, identities...)
 	}
 	return p, nil
+}
+
+// Keys returns the names of the matching public keys, as [Public.Keys] does.
+func (p *Private) Keys() (names []string) {
+	for _, identity := range p.identities {
+		if hybrid, ok := identity.(*age.HybridIdentity); ok {
+			names = append(names, nameOf(hybrid.Recipient()))
+		}
+	}
+	return names
 }
 
 // Open implements archive.Opener.

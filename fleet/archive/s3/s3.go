@@ -1,7 +1,8 @@
 // Package s3 keeps a continuous archive in a bucket of any server with the API of Amazon S3 and its conditional writes.
 // It is a package of its own so that hosts need not link the client library.
 //
-// It calls only the endpoint that it is given, with the keys that it is given. It looks for no other credentials, and asks no metadata service.
+// It uses only the keys that it is given. It looks for no other credentials, and asks no metadata service. It obeys
+// HTTPS_PROXY, and replaces an endpoint of Amazon's by the one for the region.
 package s3
 
 import (
@@ -12,6 +13,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -26,8 +29,27 @@ import (
 // Scheme is the prefix of a bucket's URL.
 const Scheme = "s3://"
 
-// requestTime is the timeout of a request for one object. The largest object takes that long at 2 Mbit/s.
-const requestTime = 90 * time.Second
+// silence is how long a connection may move no byte before its request fails. A slow link may take any time.
+const silence = time.Minute
+
+// attempts is how often a request is made, if it fails in a way that may pass.
+const attempts = 3
+
+// watchedConn is a connection that fails once nothing has moved on it for a while.
+type watchedConn struct {
+	net.Conn
+	silence time.Duration
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.silence)) // It fails only on a closed connection, as the read then does.
+	return c.Conn.Read(p)
+}
+
+func (c watchedConn) Write(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.silence))
+	return c.Conn.Write(p)
+}
 
 // Server has the address and credentials of an S3 server.
 type Server struct {
@@ -53,7 +75,9 @@ type Bucket struct {
 }
 
 // Open returns the bucket at a URL of the form s3://bucket/prefix. It sends no request.
-func (s Server) Open(location string) (*Bucket, error) {
+func (s Server) Open(location string) (*Bucket, error) { return s.open(location, silence) }
+
+func (s Server) open(location string, silence time.Duration) (*Bucket, error) {
 	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(location, Scheme), "/")
 	endpoint, err := url.Parse(s.Endpoint)
 	switch {
@@ -64,8 +88,22 @@ func (s Server) Open(location string) (*Bucket, error) {
 	case s.AccessKey == "" || s.SecretKey == "":
 		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY; no other source of credentials is tried")
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	dial := transport.DialContext
+	transport.IdleConnTimeout = silence / 2
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return watchedConn{conn, silence}, nil
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(s.AccessKey, s.SecretKey, s.SessionToken), Secure: endpoint.Scheme == "https", Region: cmp.Or(s.Region, "us-east-1"), MaxRetries: 3,
+		Creds: credentials.NewStaticV4(s.AccessKey, s.SecretKey, s.SessionToken), Secure: endpoint.Scheme == "https", Region: cmp.Or(s.Region, "us-east-1"),
+		MaxRetries: attempts, Transport: transport,
 	})
 	return &Bucket{client: client, bucket: bucket, prefix: strings.Trim(path.Clean("/"+prefix), "/")}, err
 }
@@ -75,30 +113,36 @@ func (b *Bucket) String() string { return Scheme + path.Join(b.bucket, b.prefix)
 func (b *Bucket) key(name string) string { return path.Join(b.prefix, name) }
 
 // Create implements timeline.Store.
-func (b *Bucket) Create(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTime)
-	defer cancel()
+func (b *Bucket) Create(ctx context.Context, name string, data []byte) (err error) {
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.PutObject(ctx, b.bucket, b.key(name), bytes.NewReader(data), int64(len(data)), options)
-	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
-		return fmt.Errorf("%s: %w", name, fs.ErrExist)
+	for range attempts {
+		_, err = b.client.PutObject(ctx, b.bucket, b.key(name), bytes.NewReader(data), int64(len(data)), options)
+		if failure := minio.ToErrorResponse(err); failure.Code == minio.PreconditionFailed {
+			return fmt.Errorf("%s: %w", name, fs.ErrExist)
+		} else if failure.StatusCode != http.StatusConflict { // A rival's write of that name was under way.
+			break
+		}
 	}
 	return err
 }
 
 // Read implements timeline.Store.
 func (b *Bucket) Read(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTime)
-	defer cancel()
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, b.key(name), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
-	} else if err != nil {
-		return nil, fmt.Errorf("read %s in %s: %w", name, b, err)
+	for attempt := 1; ; attempt++ { // The library repeats a request only until the reply begins.
+		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, b.key(name), minio.GetObjectOptions{})
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+		} else if err != nil {
+			return nil, fmt.Errorf("read %s in %s: %w", name, b, err)
+		}
+		data, err := io.ReadAll(body)
+		if _ = body.Close(); err == nil {
+			return data, nil
+		} else if attempt == attempts {
+			return nil, fmt.Errorf("read %s in %s: %w", name, b, err)
+		}
 	}
-	defer body.Close()
-	return io.ReadAll(body)
 }
 
 // List implements timeline.Store.

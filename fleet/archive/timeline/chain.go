@@ -155,12 +155,22 @@ func Floor(ctx context.Context, store Store, last *Cut, keep time.Duration, leas
 // Prune deletes every cut (restore point) and object that is not needed to restore the cuts from last.Oldest on. It
 // deletes nothing unless the archive has last.
 func Prune(ctx context.Context, store Store, last *Cut) error {
-	oldest, err := ReadCut(ctx, store, last.Oldest)
+	return deleteBefore(ctx, store, last, last.Oldest, cutsFolder, dataFolder)
+}
+
+// MakeRoom is for a store that is too full for the cut which would record a new floor. It deletes the data objects that
+// only cuts before floor need. Until a cut has recorded that floor, [Check] reports those as missing.
+func MakeRoom(ctx context.Context, store Store, last *Cut, floor uint64) error {
+	return deleteBefore(ctx, store, last, floor, dataFolder)
+}
+
+func deleteBefore(ctx context.Context, store Store, last *Cut, floor uint64, folders ...string) error {
+	oldest, err := ReadCut(ctx, store, floor)
 	if err != nil {
 		return err
 	}
 	needsAfter := oldest.needsAfter()
-	for _, folder := range []string{cutsFolder, dataFolder} {
+	for _, folder := range folders {
 		names, err := store.List(ctx, folder, "")
 		if err == nil {
 			err = Confirm(ctx, store, last)

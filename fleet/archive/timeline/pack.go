@@ -44,6 +44,8 @@ type Pack struct {
 	store  Store
 	sealer archive.Sealer
 	after  uint64
+	// spool is nil if a writer stores the object that it has filled.
+	spool *spool
 
 	mu      sync.Mutex
 	records []byte
@@ -66,6 +68,9 @@ func (p *Pack) AddEntries(ctx context.Context, group afloat.GroupID, encoded []b
 
 // AddSnapshot adds the output of write as a group's snapshot, replacing any earlier attempt.
 func (p *Pack) AddSnapshot(ctx context.Context, group afloat.GroupID, write func(io.Writer) (afloat.GroupBackup, error)) error {
+	if err := p.awaitRoom(ctx); err != nil {
+		return err
+	}
 	if err := p.add(ctx, record{group: group, sort: snapshotBegins}); err != nil {
 		return err
 	}
@@ -103,10 +108,16 @@ func (p *Pack) flushAndUnlock(ctx context.Context, leastBytes int) error {
 	p.mu.Unlock()
 	stored, err := p.storeObject(ctx, records)
 	p.mu.Lock()
-	if p.objects[place] = stored; err != nil && p.failure == nil {
+	p.objects[place] = stored
+	p.fail(err)
+	return p.failure
+}
+
+// fail records err, unless it is nil or another came first. The caller holds p.mu.
+func (p *Pack) fail(err error) {
+	if err != nil && p.failure == nil {
 		p.failure = fmt.Errorf("write to %s: %w", p.store, err)
 	}
-	return p.failure
 }
 
 func (p *Pack) storeObject(ctx context.Context, records []byte) (Object, error) {
@@ -126,10 +137,17 @@ func (p *Pack) storeObject(ctx context.Context, records []byte) (Object, error) 
 		data = sealed.Bytes()
 	}
 	o := Object{After: p.after, Bytes: int64(len(data)), SHA256: hashOf(data)}
-	if err := p.store.Create(ctx, o.name(), data); !errors.Is(err, fs.ErrExist) { // The name includes the hash, so an existing object has the same bytes.
-		return o, err
+	if p.storeLater(o, data) {
+		return o, nil
 	}
-	return o, nil
+	return o, p.create(ctx, o, data)
+}
+
+func (p *Pack) create(ctx context.Context, o Object, data []byte) error {
+	if err := p.store.Create(ctx, o.name(), data); !errors.Is(err, fs.ErrExist) { // The name includes the hash, so an existing object has the same bytes.
+		return err
+	}
+	return nil
 }
 
 // Err returns why the pack can no longer be finished, or nil.
@@ -143,8 +161,10 @@ func (p *Pack) Err() error {
 // objects to list in the cut (restore point), and the total size of the data that was added.
 func (p *Pack) Finish(ctx context.Context) (objects []Object, bytes int64, err error) {
 	p.mu.Lock()
-	err = p.flushAndUnlock(ctx, 1)
-	return p.objects, p.bytes, err
+	if err := p.flushAndUnlock(ctx, 1); err == nil && p.spool != nil {
+		p.spool.uploads.Wait()
+	}
+	return p.objects, p.bytes, p.Err()
 }
 
 // part is a stored object of log entries or snapshots, with the number of the restore point (cut) that lists it.

@@ -9,6 +9,7 @@
 package timeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -64,6 +65,9 @@ func (f Folder) path(name string) string { return filepath.Join(string(f), filep
 // Create implements [Store]. Its temporary file's name begins with the object's number, so that pruning also deletes
 // the files that a crash has left.
 func (f Folder) Create(_ context.Context, name string, data []byte) error {
+	if _, err := os.Lstat(f.path(name)); err == nil { // This answer needs no room on the volume.
+		return cmp.Or(disk.OS().SyncDir(filepath.Dir(f.path(name))), fs.ErrExist)
+	}
 	draft, err := os.CreateTemp(f.path(dataFolder), filepath.Base(name)+".unfinished-")
 	if err != nil {
 		return err
