@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"io"
 	"net/http"
@@ -18,6 +19,8 @@ import (
 type renamedProgram struct {
 	http.RoundTripper
 	name atomic.Pointer[string]
+	// shared, unless it is nil, has the name instead.
+	shared *renamedProgram
 }
 
 func (p *renamedProgram) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -31,7 +34,7 @@ func (p *renamedProgram) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	var renamed bytes.Buffer
-	reply.Program = *p.name.Load()
+	reply.Program = *cmp.Or(p.shared, p).name.Load()
 	err = gob.NewEncoder(&renamed).Encode(reply)
 	resp.Body = io.NopCloser(&renamed)
 	return resp, err

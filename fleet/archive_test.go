@@ -103,6 +103,10 @@ func (f *testFleet) countsIn(saved *archive.Backup) (counts []uint64) {
 // passToken writes to the first groups in turn, each after the answer of the one before. So at any instant their counts fall by one at one place at most.
 // It returns a function that says how many writes were acknowledged, and one that ends them.
 func (f *testFleet) passToken(groups int) (acknowledged func() uint64, stop func()) {
+	return f.passTokenEvery(groups, 7*time.Millisecond)
+}
+
+func (f *testFleet) passTokenEvery(groups int, gap time.Duration) (acknowledged func() uint64, stop func()) {
 	var writes atomic.Uint64
 	ctx, cancel := context.WithCancel(f.ctx)
 	ended := make(chan struct{})
@@ -114,7 +118,7 @@ func (f *testFleet) passToken(groups int) (acknowledged func() uint64, stop func
 					f.t.Errorf("write %d to group %d is answered %d, %v", round, i+1, n, err)
 				}
 				if writes.Add(1); !testenv.RealClock { // Otherwise the fake clock would stand still.
-					_ = sleep(ctx, 7*time.Millisecond)
+					_ = sleep(ctx, gap)
 				}
 			}
 		}

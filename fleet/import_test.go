@@ -156,3 +156,24 @@ func TestASpareThatRemembersAnEarlierRestoreStopsNoGroup(t *testing.T) {
 		f.expectCount(1)
 	})
 }
+
+func TestAStoreThatIsImportedFromABackupKnowsThatItsReplicasDiffered(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.skewed = 2
+		_, err := f.up("v1").Checksum(f.ctx, 1)
+		f.must(err)
+		var backup, export bytes.Buffer
+		f.mustFail(f.Backup(f.ctx, 2, &backup), afloat.ErrPartialBackup)
+		f.stop(2)
+		c := f.config(2, "v1")
+		c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
+		f.must(afloat.ExportStore(c, &export))
+		for _, saved := range []*bytes.Buffer{&backup, &export} {
+			f.discard(2)
+			f.must(afloat.ImportStore(c, "", saved))
+			f.mustFail(CheckExport(c), afloat.ErrPartialBackup, "differ in group 1")
+		}
+	})
+}

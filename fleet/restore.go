@@ -184,7 +184,21 @@ func (c *Client) Restore(ctx context.Context, saved *archive.Backup, progress fu
 			return fmt.Errorf("the restore is unfinished; run it again, or if a host has lost its store meanwhile, begin anew on empty folders: %w", err)
 		}
 	}
-	return c.awaitFleet(ctx, (*survey).founding)
+	return c.awaitFleet(ctx, (*survey).restoreEnded)
+}
+
+// restoreEnded is like founding, but also waits until each host that answers knows that the restore has ended. Only then can
+// it be started on an earlier build.
+func (s *survey) restoreEnded() (pending, obstacle error) {
+	if pending, obstacle = s.founding(); pending != nil {
+		return pending, obstacle
+	}
+	for _, id := range sortedKeys(s.reports) {
+		if s.dir.revision().replaces(s.reports[id].revision()) {
+			return fmt.Errorf("host %d has not heard that the restore has ended", id), nil
+		}
+	}
+	return nil, nil
 }
 
 // beginRestore verifies the backup, puts the empty hosts on its program and backend, and bootstraps the fleet

@@ -97,6 +97,14 @@ func (a *Agent) restoring(ctx context.Context) (*Directory, error) {
 	return dir, err
 }
 
+// barEarlierBuilds keeps version 0.0.6 from opening the store while dir shows a restore, since that version would serve
+// the groups that are back.
+func (a *Agent) barEarlierBuilds(dir *Directory) {
+	if err := a.host.Storage().SetRestoring(dir.Restoring()); err != nil && a.ctx.Err() == nil {
+		a.log.Error("the store could not record whether it is being restored", "err", err)
+	}
+}
+
 // hurryWhileRestoring lifts the rate limit on bulk I/O if e, the host's current version of the fleet directory, shows a
 // restore in progress. The limit returns once a newer version replaces e. No client is served during a restore, and
 // everything waits for the groups to be copied.

@@ -143,7 +143,7 @@ func (s *Store) backUp(w io.Writer, groups []backend.GroupID, inMemory map[strin
 				return
 			}
 		}
-		yield(carrier(inMemory, groups))
+		_ = yield(s.noteCarrier(groups)) && yield(carrier(inMemory, groups))
 	})
 }
 

@@ -45,6 +45,11 @@ func Import(o Options, to string, r io.Reader) error {
 	if err = fill(dst); err == nil && dst.inMemory != nil {
 		err = disk.ReplaceFile(s.fs, s.inMemoryPath(), encodeInMemory(dst.inMemory))
 	}
+	if err == nil && dst.note != nil { // A note is tied to the cluster's id, and must be there once the store can be used.
+		if err = s.amend(func(r *record.Record) error { r.Join(clusterID); return nil }); err == nil {
+			err = s.SaveNote(CarriedNote, dst.note)
+		}
+	}
 	if err == nil {
 		err = s.amend(func(r *record.Record) error {
 			for kind, level := range dst.levels {
@@ -72,6 +77,14 @@ func openBackup(r io.Reader) (clusterID uint64, fill func(backend.Backend) error
 	return clusterID, func(dst backend.Backend) error { return legacy.Import(r, headed, dst) }, err
 }
 
+// SetRestoring durably marks the store as one that a restore is filling, or ends that.
+func (s *Store) SetRestoring(on bool) error {
+	if s.current().Restoring() == on {
+		return nil
+	}
+	return s.amend(func(r *record.Record) error { r.SetRestoring(on); return nil })
+}
+
 // Unpack fills an empty backend, which is no part of any store, from a backup.
 func Unpack(backup io.Reader, dst backend.Backend) error {
 	_, fill, err := openBackup(backup)
@@ -88,12 +101,19 @@ type importer struct {
 	levels map[string]backend.Level
 	// inMemory has the content of the IN-MEMORY file, if the backup carried one: see in_memory.go.
 	inMemory map[string]backend.Level
+	// note is the [CarriedNote], if the backup carried one.
+	note []byte
 }
 
 func (im *importer) Apply(batch backend.Batch) error {
 	if last := len(batch.Updates) - 1; last >= 0 {
 		if word, ok := carried(batch.Updates[last].State); ok {
 			im.inMemory, batch.Updates = word, batch.Updates[:last]
+		}
+	}
+	if last := len(batch.Updates) - 1; last >= 0 {
+		if note, ok := carriedNote(batch.Updates[last].State); ok {
+			im.note, batch.Updates = note, batch.Updates[:last]
 		}
 	}
 	for i := range batch.Updates {

@@ -17,8 +17,8 @@ const firstWithArchives = "23a0a9ec"
 
 // The real programs of that version write an archive, a standby's folder and a backup. Today's read them, and go on from them.
 func TestWhatVersion010HasArchivedAndBackedUpIsRestored(t *testing.T) {
+	released := shell{t, t.Context()}.buildCommit(firstWithArchives)[1].Path
 	s := newShell(t)
-	released := s.buildCommit(firstWithArchives)[1].Path
 	start := func(program string) (file string, cluster fleet.Cluster) {
 		dir, cluster := s.handMade(1)
 		s.spawnCommand(s.command(program, "host", "--cluster", dir+"/cluster.json", "--id", 1, "--runtime-dir", afloattest.RuntimeDir(t)))

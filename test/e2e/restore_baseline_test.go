@@ -16,7 +16,7 @@ import (
 )
 
 // The baseline knows nothing of restores, and a supervisor may start it at any time.
-func TestHostsThatRestartOnTheBaselineDuringARestoreFoundNoGroup(t *testing.T) {
+func TestTheBaselineOpensNoStoreDuringARestoreAndEachAfterIt(t *testing.T) {
 	const keys, groups = 200, 600 // A restore works on fewer groups at once, so it can be cut off before it has begun some.
 	earlier := shell{t, t.Context()}.buildBaseline()[1].Path
 	r := newRig(t, local.Options{Hosts: 1, Groups: groups})
@@ -69,9 +69,17 @@ func TestHostsThatRestartOnTheBaselineDuringARestoreFoundNoGroup(t *testing.T) {
 	if err := admin.Restore(restoring, saved, func(fleet.CopyProgress) { cutOff() }); err == nil || restoring.Err() == nil {
 		t.Fatalf("the restore was not cut off, and has returned %v", err)
 	}
-	restartOn(earlier)
-	if readAll(3*time.Second) == nil {
-		t.Error("groups serve that have not been restored")
+	for _, h := range cluster.Hosts {
+		r.eventually("each host knows of the restore", func() bool {
+			report, err := admin.Report(r.ctx, h.ID)
+			return err == nil && report.Directory > 0
+		})
+	}
+	for _, p := range hosts {
+		p.kill()
+	}
+	for _, h := range cluster.Hosts {
+		r.refuses("needs a newer release", earlier, "host", "--cluster", file, "--id", h.ID, "--runtime-dir", runtimeDir)
 	}
 
 	restartOn(newProgram)
