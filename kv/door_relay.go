@@ -20,6 +20,10 @@ import (
 // until its deadline. If it were sent later, it might not be answered in time, and its outcome would be unknown.
 const taggedTurn = time.Second
 
+// maxTagged bounds a proxy's commands with the prefix TAG, which do not wait for a turn as those of stock clients do. A
+// group takes no more of them once it has as many as are still free, so that a stalled group leaves room for the others.
+const maxTagged = 1 << 16
+
 // doorBackend runs a proxy's commands through its one Client. A group remembers only a limited number of clients, so
 // all of the proxy's connections share that Client's id.
 type doorBackend struct{ *Door }
@@ -45,6 +49,10 @@ func (d doorBackend) Start(f *front.Flight) {
 		return
 	}
 	group := d.client.routeOf(f.Slot)
+	if f.Tagged && group.Pending() >= maxTagged-d.client.calls.InFlight() {
+		f.Land(front.ReplyBusy, 0, 0)
+		return
+	}
 	d.client.askAround(group)
 	if f.Entry[0] == command.MSet && !group.msets.Load() && !group.batches.Load() {
 		d.probeMSet(f, group)

@@ -155,7 +155,7 @@ func TestAPipelineCountsOnceThoughItsRepliesAreTooLargeForTheLink(t *testing.T) 
 	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
 	_, door := s.door()
 	c := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: []string{door},
+		Addrs: []string{door}, ContextTimeoutEnabled: true, // The wrapper would otherwise renew the deadline.
 		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			socket, err := new(net.Dialer).DialContext(ctx, network, addr)
 			if err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/internal/cli/clientport"
 	"github.com/afloat-raft/afloat/kv"
@@ -71,6 +72,7 @@ loopback.`,
 				return err
 			}
 			s.MetricsOf, s.Outdated = doorMetrics, s.passwordsChanged
+			go afloat.TuneCollector(cmd.Context())
 			return clientport.RunDoor(cmd.Context(), s.DoorOptions)
 		},
 	}

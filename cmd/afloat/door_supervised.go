@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/cli/clientport"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
@@ -72,6 +73,7 @@ func supervisedDoorCommand() *cobra.Command {
 			}
 			ctx, stop := tiedContext(cmd, tied)
 			defer stop()
+			go afloat.TuneCollector(ctx)
 			return clientport.RunDoor(ctx, o)
 		},
 	}

@@ -22,6 +22,8 @@ const (
 	// After the verdict Overloaded, the backoff begins at leastOverloadBackoff, and may double up to
 	// maxOverloadBackoff.
 	leastOverloadBackoff, maxOverloadBackoff = 16 * time.Millisecond, 600 * time.Millisecond
+	// shedGap is how long a group must go without refusing a request for its overload to count as over.
+	shedGap = 250 * time.Millisecond
 	// retryByteTime holds a client's retries at an overloaded group to about 100 KB a second.
 	retryByteTime = 10 * time.Microsecond
 	// forgottenPatience is how long a write waits for a silent host's answer, once the group has refused a retry as too
@@ -186,6 +188,21 @@ func (c *call[O, R]) missedTurn() bool {
 	return !c.LastTurn.IsZero() && !c.mayBeApplied() && time.Until(c.LastTurn) <= 0
 }
 
+// shed reports whether a call that was refused as overload should end, and not be retried. The first to end has missed
+// its turn. The overload is then known to last, so later calls end at their first refusal, until refusals have stopped
+// for shedGap. Much smaller calls are still retried, since they may find a gap.
+func (c *call[O, R]) shed() bool {
+	g, now := c.group, time.Now()
+	switch {
+	case c.missedTurn():
+		g.shedBytes = c.Bytes
+	case c.LastTurn.IsZero() || c.mayBeApplied() || now.After(g.shedUntil) || 2*c.Bytes < g.shedBytes:
+		return false
+	}
+	g.shedUntil = now.Add(shedGap)
+	return true
+}
+
 // longestBusyWait returns the cap on the backoff under overload. It is long if the group's calls are large or many,
 // since their retries would feed the overload. A few small calls retry quickly, so that they find a gap in it.
 func (c *call[O, R]) longestBusyWait() time.Duration {
@@ -256,7 +273,7 @@ func (c *call[O, R]) failed(from *Host[O, R], a *Answer[R]) {
 		}
 	case Busy: // The same host is tried again, later.
 	case Overloaded:
-		if c.missedTurn() {
+		if c.shed() {
 			c.fail(afloat.ErrBusy)
 		} else {
 			c.busyWait = min(max(leastOverloadBackoff, 2*busyWait), c.longestBusyWait())

@@ -80,7 +80,7 @@ type Request[O, R any] struct {
 	// Heard, unless nil, is overwritten with the answer to each attempt as it arrives.
 	Heard *Answer[R]
 	// LastTurn, unless zero, is a deadline for overload. If the request is still being held back or refused as overload
-	// then, it fails with [afloat.ErrBusy].
+	// then, it fails with [afloat.ErrBusy]. While that overload lasts, like requests fail at their first refusal.
 	LastTurn time.Time
 }
 

@@ -39,6 +39,10 @@ type Group[O, R any] struct {
 	pause        time.Duration
 	backlogUntil time.Time
 
+	// Until shedUntil, the group is known to be in a lasting overload for requests of about shedBytes: see shed.
+	shedUntil time.Time
+	shedBytes int
+
 	// favoured is the last host that was used in place of the leader, at the choice of [GroupOptions.Favourite]. If it
 	// fails to serve, no such host is used until shunnedUntil.
 	favoured     *Host[O, R]
@@ -92,6 +96,13 @@ func (d *Dispatcher[O, R]) NewGroup(o GroupOptions[O, R]) *Group[O, R] {
 
 // ClientID returns the Client of the group's request ids. Each group has its own, so an id stays unique if its key moves.
 func (g *Group[O, R]) ClientID() uint64 { return g.clientID }
+
+// Pending counts the group's requests, whether they are under way or held back.
+func (g *Group[O, R]) Pending() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.calls + len(g.held)
+}
 
 // Close ends the requests under way. Call it once [Protocol.Closed] returns an error.
 func (g *Group[O, R]) Close() { g.watch() }

@@ -10,12 +10,21 @@ import (
 // descriptorShare gives clients half of the process's file descriptors at most. The store and the other ports need the rest.
 const descriptorShare = 2
 
-// Limits bound the connections and the memory of clients. A proxy and a host's server that run in one process share
-// them.
+// sharedFlights is about how many requests of stock clients are in progress at the groups, over all connections. That
+// keeps the hosts busy. More would only queue there until they time out, with an unknown outcome.
+const sharedFlights = 16 * maxFlights
+
+// Limits bound the connections of clients, their memory and their requests in progress. A proxy and a host's server
+// that run in one process share them.
+//
+// Requests and read-ahead are shared by one rule: a connection may take more while it has less than a fixed fraction of
+// what is still free. Busy connections thus converge on equal shares, and leave one more share free for a newcomer.
+// See journal/design/proxy-shares.md.
 type Limits struct {
 	connections, bytes int
 	lobby              *lobby.Lobby
 	heldBytes          atomic.Int64
+	flights            atomic.Int64
 }
 
 // NewLimits returns limits on the number of connections, and on the bytes of commands and replies that they hold
@@ -36,6 +45,17 @@ func (l *Limits) hasRoom(held, bytes int) bool {
 		limit -= limit / 16
 	}
 	return l.heldBytes.Load()+int64(bytes) <= int64(limit)
+}
+
+// mayStart reports whether a connection that has some requests in progress may start another. Alone, it gets maxFlights.
+func (l *Limits) mayStart(flying int) bool {
+	return int64(flying)*(sharedFlights/maxFlights-1) < sharedFlights-l.flights.Load()
+}
+
+// mayReadAhead reports whether a connection that holds some bytes is within its share of the first three quarters of
+// the memory. Alone, it gets connectionBytes.
+func (l *Limits) mayReadAhead(held int) bool {
+	return 2*int64(held) <= int64(l.bytes-l.bytes/4)-l.heldBytes.Load()
 }
 
 // isShort reports whether memory is so short that large pipelines are refused, or soon will be.
