@@ -22,7 +22,7 @@ The reader is a model that wrote none of these changes. It read every hunk that 
 | `kit/shape_test.go` | A field tagged `-` became one named `-`, since the former is now refused. | Yes. |
 | `TestALongPipelineOfGoRedisGetsNoError` | It imitated go-redis on a bare socket, and now uses the wrapped library. | Yes. It has the same 1,000 slow writes and default options, and demands that they took over 5 s. |
 | `TestTheBaselineOpensNoStoreDuringARestoreAndEachAfterIt` | Version 0.0.6 must refuse each store amid a restore, where some read had to fail. | Stricter, for hosts that know of the restore. The test now waits until all do, so it no longer meets one that has not heard yet. |
-| `TestADenseHostReplaysItsShortLogsWithoutLoadingEach` | It does not count reads while the store opens, since the store now checks its last two batches. | **Weaker:** nothing bounds those reads, so a store that read every log as it opened would pass. |
+| `TestADenseHostReplaysItsShortLogsWithoutLoadingEach` | It does not count reads while the store opens, since the store now checks its last two batches. | **Weaker** as first changed: nothing bounded those reads. They have since been bounded by the groups of two batches. |
 | promise 422, "an idle fleet commits without a rehearsal" | It no longer holds. | The old behaviour was the bug. No stage checked that half. |
 | three planted bugs in the rollback | They were moved to the changed line. | Each removes the same guard, and now also the check of an unread copy. Their checks were not run again. |
 

@@ -14,6 +14,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
+// groupsAtOnce is how many groups are written at a time.
+const groupsAtOnce = 64
+
 // countedLoads counts the reads of single groups' logs, but for those of group 1, and for those by which the store checks its
 // last two batches as it opens.
 type countedLoads struct {
@@ -22,6 +25,7 @@ type countedLoads struct {
 	loads *atomic.Int64
 	// opened is set by the first Attest, which the store calls before it gives out any replica.
 	opened *atomic.Bool
+	checks *atomic.Int64
 }
 
 func (c countedLoads) Attest() error {
@@ -30,7 +34,8 @@ func (c countedLoads) Attest() error {
 }
 
 func (c countedLoads) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
-	if g != 1 && c.opened.Load() {
+	// Each of the two batches has the writes of at most groupsAtOnce groups.
+	if g != 1 && (c.opened.Load() || c.checks.Add(1) > 2*groupsAtOnce) {
 		c.loads.Add(1)
 	}
 	return c.Backend.Entries(g, first, last, maxBytes)
@@ -46,13 +51,13 @@ func TestADenseHostReplaysItsShortLogsWithoutLoadingEach(t *testing.T) {
 			if err != nil {
 				return nil, err
 			}
-			return countedLoads{b, b.(backend.LogScanner), &loads, new(atomic.Bool)}, nil
+			return countedLoads{b, b.(backend.LogScanner), &loads, new(atomic.Bool), new(atomic.Int64)}, nil
 		}
 		build := afloattest.Build{Release: afloat.V2(driver), Kinds: kindOf(1, tally{})}
 		c := startCluster(t, 1, build)
 		forEach := func(do func(g *afloat.Group, writes uint64) error) {
 			var all errgroup.Group
-			all.SetLimit(64)
+			all.SetLimit(groupsAtOnce)
 			for id := range afloat.GroupID(groups) {
 				all.Go(func() error { return do(c.Host(1).Group(id+1), uint64(1+id%2)) })
 			}
