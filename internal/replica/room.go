@@ -104,7 +104,7 @@ func (r *replica) hasRoomToPull(offer *backend.Snapshot) bool {
 	}
 	switch space := &r.shard.space; {
 	case space.Full && !r.blocked():
-		return needed <= min(space.SnapshotBytes, r.storedBytes())
+		return needed <= space.SnapshotBytes && offer.Size <= r.storedBytes()+r.fileBytes()
 	case needed > space.SnapshotBytes:
 		r.createLater(fmt.Errorf("the disk has no room for the leader's snapshot of %d MiB", offer.Size>>20))
 		return false

@@ -202,3 +202,13 @@ func TestALeaderStoresACopyOfItsStateOnlyOnceThatFits(t *testing.T) {
 	size = int64(len(streamedState))
 	c.refill(t, folders, streamedState)
 }
+
+func TestAFullFollowerPullsASnapshotThatIsSmallerThanItsOwnFiles(t *testing.T) {
+	c, _ := newStreamingTrio(t, 3)
+	r := c.replica(3)
+	r.machine.Kind().Size = func(backend.GroupID) int64 { return 100 << 20 }
+	r.shard.space.Full, r.shard.space.SnapshotBytes = true, 500<<20
+	if !r.hasRoomToPull(&backend.Snapshot{Size: 50 << 20}) || r.hasRoomToPull(&backend.Snapshot{Size: 200 << 20}) {
+		t.Fatal("a full follower must take a snapshot that frees space, and no other")
+	}
+}

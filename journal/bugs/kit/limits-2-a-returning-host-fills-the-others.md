@@ -7,7 +7,7 @@
 **Cause.** Nothing outside a state machine knew the size of its own files. So a leader stored a full snapshot of every group at once, taking each to be as small as the thin one before it. A repair placed the kit's groups as if they were empty.
 
 **Fix.** `Kind.Size` reports that size. A request for a full snapshot first claims room in the store: one copy may take all that is free, and several only what leaves the host short of full. A replica that is refused goes on with thin snapshots, and a leader hands over after 30 election timeouts.
-A follower pulls a snapshot only if its files can grow to that size too. Status carries the size, and placement counts it.
+A follower pulls a snapshot only if its files can grow to that size too, and a full one takes any that is smaller than its files. Status carries the size, and placement counts it.
 
 Streaming to the returning follower would need no room at all. It was not done, because a restore that is cut short leaves no state, and that follower's log has been counted in quorums.
 

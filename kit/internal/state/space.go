@@ -22,8 +22,9 @@ const (
 	reserveName = "RESERVE"
 	// roomPause is how long a write waits before it tries a full disk again.
 	roomPause = 50 * time.Millisecond
-	// weighInterval is the least time between two measurements of what each group has in Pebble.
-	weighInterval = time.Second
+	// Between two measurements of what each group has in Pebble lie weighInterval, and weighRest times as long as the
+	// first one took.
+	weighInterval, weighRest = time.Second, 50
 )
 
 // diskSpace is what a database knows of its disk.
@@ -38,10 +39,10 @@ type diskSpace struct {
 	forMerges, mergingBytes atomic.Int64
 	// scarce means that the last call of Room found too little.
 	scarce atomic.Bool
-	// reshaped means that Pebble's tables have changed since they were measured, at weighedAt. weighing means that a
-	// measurement is in progress.
+	// reshaped means that Pebble's tables have changed since they were measured. weighing means that a measurement is
+	// in progress, and weighAt is the earliest time for the next.
 	reshaped, weighing atomic.Bool
-	weighedAt          atomic.Int64
+	weighAt            atomic.Int64
 }
 
 // drawingOnReserve returns the view of files through which the database writes.
@@ -137,7 +138,7 @@ func (s *series) setShelves(shelves []shelf) {
 // weighInBackground measures what each group has in Pebble's tables, if those have changed. That may read their indexes.
 func (db *DB) weighInBackground() {
 	now := int64(db.Elapsed())
-	if !db.reshaped.Load() || now < db.weighedAt.Load()+int64(weighInterval) || db.weighing.Swap(true) {
+	if !db.reshaped.Load() || now < db.weighAt.Load() || db.weighing.Swap(true) {
 		return
 	}
 	db.reshaped.Store(false)
@@ -146,7 +147,8 @@ func (db *DB) weighInBackground() {
 		for _, group := range db.Held() {
 			_ = db.guard.Use(db.storedOf(group).weigh) // The last figure stands.
 		}
-		db.weighedAt.Store(int64(db.Elapsed()))
+		took := int64(db.Elapsed()) - now
+		db.weighAt.Store(now + int64(weighInterval) + weighRest*took)
 	})
 }
 
