@@ -161,7 +161,7 @@ func (m *Machine) reportWork(before head) {
 	}
 	horizon, forgetAt := m.vouch()
 	w := Work{
-		Due: min(m.timers.earliest(), forgetAt), ForgetAt: forgetAt, Horizon: horizon, Queued: h.queued > 0 && !m.moves.State().HoldsMessages, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
+		Due: min(m.timers.next, forgetAt), ForgetAt: forgetAt, Horizon: horizon, Queued: h.queued > 0 && !m.moves.State().HoldsMessages, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
 		Sent: m.sent, SentAfter: before.seq, WasEmpty: before.queued == 0,
 	}
 	if h.tenure != before.tenure { // The outbox has gained or lost messages with their slots.

@@ -152,6 +152,7 @@ func (m *Machine) dropRows(why error) {
 	m.writing, m.durable, m.durableNumber = nil, afloat.Stamp{}, m.writeBacks
 	m.failure, m.version = why, m.version+1
 	m.cached, m.pending, m.ordered, m.forgotten = table{}, table{}, nil, false
+	m.newTimers = newTimers{}
 	for end := range m.filters {
 		m.dropFilter(end)
 	}

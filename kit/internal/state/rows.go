@@ -20,7 +20,8 @@ type rows struct {
 	writing *writeBack
 	// ordered has all changes in memory, from cached, pending and writing, sorted by key. Only scans and views need it,
 	// so [rows.order] updates it lazily.
-	ordered *btree.BTreeG[change]
+	ordered   *btree.BTreeG[change]
+	newTimers newTimers
 
 	// While undoable is set, undo has the previous value of each row that has changed since the savepoint. undoBytes is
 	// the buffer for its keys and values.
@@ -69,6 +70,16 @@ func (r *rows) lookUp(key []byte, flags byte) ([]byte, error) {
 		r.cached.put(key, value, 0)
 	}
 	return value, err
+}
+
+// inMemory returns a row's newest record in memory, or nil if only the database knows of the row.
+func (r *rows) inMemory(key []byte) record {
+	tag := tagOf(key)
+	known, _ := r.tableOf(key).find(key, tag)
+	if known == nil && r.writing != nil {
+		known, _ = r.writing.rows.find(key, tag)
+	}
+	return known
 }
 
 func (r *rows) get(key []byte) ([]byte, error) {

@@ -114,7 +114,7 @@ func (db *DB) Stats(group afloat.GroupID, migrations []string, last Stats) (Stat
 	defer m.account()
 	s := Stats{
 		Machine: m, Version: m.version, Time: m.head.time, Runs: slices.Clone(m.runs), Moves: m.moves.State(),
-		Queued: m.head.queued, QueuedBytes: uint64(m.backlog.bytes), OldestSent: m.backlog.oldest(), NextTimer: m.timers.earliest(),
+		Queued: m.head.queued, QueuedBytes: uint64(m.backlog.bytes), OldestSent: m.backlog.oldest(), NextTimer: m.timers.next,
 	}
 	for consumer := range m.consumers {
 		lag, err := m.lagOf(consumer)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/btree"
+
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
@@ -17,34 +19,17 @@ const Never = math.MaxUint64
 // use the same value, or replicas would diverge.
 const maxDue = 256
 
-// Due timers are read from their index in windows, because a scan first sorts all of the group's changes in memory. While
-// a backlog lasts, the window doubles from leastWindowBytes to mostWindowBytes.
-const leastWindowBytes, mostWindowBytes = 16 << 10, 1 << 20
-
-// queue indexes the timers by their deadlines. Its fields only save scans, so replicas need not agree on them.
+// queue indexes the timers by their deadlines.
 type queue struct {
-	// window has the index's keys of the earliest timers, in order. They were due when they were read, and some may have
-	// been stopped since. last is the last key that was read, or nil. windowBytes is the size of that read.
-	window      [][]byte
-	last        []byte
-	windowBytes int
-	// next is at or before the earliest deadline of the timers after last.
+	// next is at or before the earliest deadline. It only saves scans, so replicas need not agree on it.
 	next uint64
+	// last, unless nil, is the last key that a scan has passed. The next scan begins after it, and so need not step over
+	// all the timers that have fired with the same deadline.
+	last []byte
 	// The timers of slots that the group does not serve never fire, so next ignores them. skipped is at or before the
 	// earliest deadline of those timers.
 	skipped uint64
 }
-
-// earliest is at or before the earliest deadline.
-func (q *queue) earliest() uint64 {
-	if len(q.window) > 0 {
-		return min(q.next, numberIn(q.window[0]))
-	}
-	return q.next
-}
-
-// rewind makes the next scan begin with the earliest deadline.
-func (q *queue) rewind() { q.next, q.window, q.last, q.windowBytes = q.earliest(), nil, nil, 0 }
 
 func (q *queue) keyOf(key, value []byte) []byte {
 	return append(append(timerQueue.key(), value[:numberBytes]...), key...)
@@ -58,8 +43,9 @@ func (q *queue) replace(r *rows, key, old, value []byte) {
 	}
 	if value != nil {
 		indexed := q.keyOf(key, value)
-		if r.replace(indexed, nil, []byte{}); bytes.Compare(indexed, q.last) <= 0 {
-			q.rewind()
+		r.replace(indexed, nil, []byte{})
+		if r.newTimers.keys = append(r.newTimers.keys, indexed); bytes.Compare(indexed, q.last) <= 0 {
+			q.last = nil
 		}
 		q.note(r, key, binary.BigEndian.Uint64(value))
 	}
@@ -75,56 +61,67 @@ func (q *queue) note(r *rows, key []byte, deadline uint64) {
 }
 
 // reconsider makes the skipped timers count again. It is called when the slots that the group serves have changed.
-func (q *queue) reconsider() {
-	q.rewind()
-	q.next, q.skipped = min(q.next, q.skipped), Never
-}
+func (q *queue) reconsider() { q.next, q.skipped, q.last = min(q.next, q.skipped), Never, nil }
 
 // due returns the keys of up to limit timers whose deadlines have come, earliest first. The caller must delete or
 // postpone them all.
 func (q *queue) due(r *rows, limit int) (keys [][]byte, err error) {
-	for {
-		if len(q.window) == 0 && q.next <= r.head.time {
-			err = q.readWindow(r)
-		}
-		if len(q.window) == 0 || len(keys) == limit || err != nil {
-			return keys, err
-		}
-		deadline, key := numberIn(q.window[0]), q.window[0][1+numberBytes:]
-		if q.window = q.window[1:]; len(q.window) == 0 {
-			q.window = nil // That frees its keys.
-		}
-		if slot, _ := slotOf(key); !r.head.owns(slot) {
-			q.skipped = min(q.skipped, deadline)
-		} else if row, err := r.peek(key); err != nil {
-			return nil, err
-		} else if row != nil && binary.BigEndian.Uint64(row) == deadline {
-			keys = append(keys, key)
-		}
+	if q.next > r.head.time {
+		return nil, nil
 	}
-}
-
-// readWindow fills the empty window with the next timers that are due.
-func (q *queue) readWindow(r *rows) error {
 	from := timerQueue.at(q.next)
 	if bytes.Compare(q.last, from) >= 0 {
-		from = append(slices.Clip(q.last), 0)
+		from = append(slices.Clone(q.last), 0)
 	}
-	q.next, q.windowBytes = Never, min(max(2*q.windowBytes, leastWindowBytes), mostWindowBytes)
-	left := q.windowBytes
-	err := r.scan(from, after(timerQueue.key()), func(key, _ []byte) bool {
-		if deadline := numberIn(key); deadline > r.head.time || left <= 0 {
+	q.next = Never
+	err = r.scanTimers(from, func(key []byte) bool {
+		deadline, row := numberIn(key), key[1+numberBytes:]
+		if deadline > r.head.time || len(keys) == limit {
 			q.next = deadline
 			return false
 		}
-		q.last, left = slices.Clone(key), left-len(key)
-		q.window = append(q.window, q.last)
+		q.last = append(q.last[:0], key...)
+		if slot, _ := slotOf(row); r.head.owns(slot) {
+			keys = append(keys, slices.Clone(row))
+		} else {
+			q.skipped = min(q.skipped, deadline)
+		}
 		return true
 	})
-	if left > 0 {
-		q.windowBytes = 0
+	return keys, err
+}
+
+// newTimers has the keys that were added to the index of timers, and that the database may lack. With them the index can
+// be scanned without [rows.order], which would sort every other change too, and cost more than the timers' handlers do.
+type newTimers struct {
+	// keys may have been deleted again. The first writing of them are part of the write-back in progress.
+	keys    [][]byte
+	writing int
+	// sorted, unless nil, has the first sortedKeys of them.
+	sorted     *btree.BTreeG[change]
+	sortedKeys int
+}
+
+// dropWritten forgets the keys of a write-back that has ended.
+func (n *newTimers) dropWritten() {
+	if n.writing > 0 {
+		*n = newTimers{keys: slices.Clone(n.keys[n.writing:])}
 	}
-	return err
+}
+
+// scanTimers visits the keys of the index of timers, from one on, until visit returns false. visit must change no row.
+func (r *rows) scanTimers(from []byte, visit func(key []byte) bool) error {
+	n := &r.newTimers
+	if n.sorted == nil {
+		n.sorted = newChanges()
+	}
+	for ; n.sortedKeys < len(n.keys); n.sortedKeys++ {
+		n.sorted.ReplaceOrInsert(change{n.keys[n.sortedKeys], []byte{}})
+	}
+	return layers{r.stored, n.sorted}.scan(from, after(timerQueue.key()), func(key, _ []byte) bool {
+		changed := r.inMemory(key)
+		return changed != nil && changed.is(absent) || visit(key)
+	})
 }
 
 // expire deletes the rows that are due, and calls expired after each.

@@ -96,6 +96,10 @@ func TestEachCommandFiresTheEarliestTimersThatAreDue(t *testing.T) {
 		}
 		a.turn = slices.DeleteFunc(a.turn[:min(len(a.turn), maxDue)], func(id string) bool { return a.deadlines[id] > now })
 		ok(t, m.Apply([]*afloat.Command{{Data: call.Command(oneGroup), Time: time.Unix(now, 0)}}))
+		if m.mu.Lock(); n%11 == 0 {
+			ok(t, m.beginWriteBack(false))
+		}
+		m.mu.Unlock()
 	}
 	if a.fired < 10000 {
 		t.Fatalf("only %d timers have fired", a.fired)
@@ -106,29 +110,23 @@ func TestEachCommandFiresTheEarliestTimersThatAreDue(t *testing.T) {
 type timerBacklog struct{ tally }
 
 func (timerBacklog) Command(tx *Tx, name string, _ []byte) ([]byte, bool, error) {
-	for n := 0; name == "set" && n < 50_000; n++ {
+	for n := 0; name == "set" && n < 2000; n++ {
 		tx.SetTimer("alarm", fmt.Sprint(n), time.Unix(100, 0))
 	}
 	return nil, false, nil
 }
 
-// A scan sorts all the changes in memory, which costs more than firing does.
-func TestABacklogOfTimersIsReadInFewScans(t *testing.T) {
+// To sort all the changes in memory costs more than to fire the timers does.
+func TestABacklogOfTimersSortsNoOtherChanges(t *testing.T) {
 	m, _, err := openOn(t, disk.NewSim(1)).Open(1, timerBacklog{}, func(afloat.GroupID, Work) {})
 	ok(t, err)
 	ok(t, m.Apply([]*afloat.Command{{Data: (&Call{Key: "key", ID: "id", Name: "set"}).Command(oneGroup)}}))
-	scans := 0
-	for m.timers.earliest() != Never {
-		m.mu.Lock()
-		ok(t, m.writeBackNow()) // This drops the sorted changes.
-		m.mu.Unlock()
+	for m.timers.next != Never {
 		ok(t, m.Apply([]*afloat.Command{{Data: Tick(oneGroup, Horizon{}), Time: time.Unix(100, 0)}}))
-		if m.mu.Lock(); m.ordered != nil {
-			scans++
+		m.mu.Lock()
+		if m.ordered != nil && m.ordered.Len() > 0 {
+			t.Fatalf("%d changes were sorted", m.ordered.Len())
 		}
 		m.mu.Unlock()
-	}
-	if scans > 20 {
-		t.Fatalf("50,000 timers took %d scans", scans)
 	}
 }

@@ -84,6 +84,7 @@ func (r *rows) awaitWriteBack() error {
 // endWriteBack drops a write-back that has been committed. It also discards the sorted changes, so that order rebuilds
 // them without those that are now stored.
 func (r *rows) endWriteBack() {
+	r.newTimers.dropWritten()
 	if r.writing = nil; r.ordered != nil {
 		r.ordered = nil
 		r.cached.disorder()
@@ -158,7 +159,7 @@ func (r *rows) takeChanges() table {
 		}
 	}
 	t.dirty, t.unordered, t.dirtyBytes = t.dirty[:0], t.unordered[:0], 0
-	r.pending = table{expected: changes.count}
+	r.pending, r.newTimers.writing = table{expected: changes.count}, len(r.newTimers.keys)
 	return changes
 }
 
