@@ -62,7 +62,9 @@ func (c *comparison) String() string {
 	if v.agreement == disputed && len(v.reference) == 1 {
 		text += ", and one replica alone is no reference"
 	}
-	if len(c.inDispute()) > 0 {
+	if len(c.inDispute()) > 0 && c.differsOnlyInResults() {
+		text += ", so only the old build answers"
+	} else if len(c.inDispute()) > 0 {
 		text += ", so the group answers nothing"
 	}
 	return text

@@ -35,13 +35,23 @@ func (d *disputes) read() []afloat.GroupID { return *d.groups.Load() }
 
 // inDispute returns the hosts whose replicas must stop answering, because the replicas differ and it is unknown which
 // are wrong. It returns none if the dissenting replicas are all on probation, and so answer nothing anyway, and the
-// others are untouched by the new build. So a faulty canary does not stop the replicas of the old build.
+// others are untouched by the new build. So a faulty canary does not stop the replicas of the old build. Nor do results
+// that differ, perhaps by chance, if the old build's state is not in doubt: it answers as it always has.
 func (c *comparison) inDispute() []afloat.HostID {
 	v := c.worst()
 	if v.agreement != disputed || len(except(v.dissenters, c.unpassed...)) == 0 && (c.ends == nil || !slices.ContainsFunc(v.reference, c.isTouched)) {
 		return nil
 	}
+	if c.differsOnlyInResults() {
+		return v.dissenters
+	}
 	return sortedKeys(c.builds)
+}
+
+// differsOnlyInResults reports whether two builds gave different results, while nothing puts the old build's state in
+// doubt.
+func (c *comparison) differsOnlyInResults() bool {
+	return c.results.agreement == disputed && (c.state.agreement == agreed || c.varies && !slices.ContainsFunc(c.results.reference, c.isTouched))
 }
 
 // loadDisputes reads from the store the groups whose replicas differ with no way to tell which are wrong, and keeps
@@ -90,10 +100,10 @@ func (a *Agent) obeyWithhold(on bool) action {
 // diverged.
 func (a *Agent) heedDispute(ctx context.Context, c *comparison, setAside bool) error {
 	switch v := c.worst(); {
-	case len(c.inDispute()) > 0:
+	case slices.Contains(c.inDispute(), a.self.ID):
 		return a.withhold(ctx, true, c.group)
 	case !slices.Contains(a.disputes.read(), c.group):
-	case v.agreement == diverged && setAside, v.agreement == agreed && a.absentAreSetAside(ctx, c):
+	case v.agreement == diverged && setAside, (v.agreement == agreed || c.varies && c.results.agreement == agreed) && a.absentAreSetAside(ctx, c):
 		return a.withhold(ctx, false, c.group)
 	}
 	return nil

@@ -63,6 +63,7 @@ func TestTheLastRightStateIsNotSetAsideWhenTheNewBuildComesToItsHost(t *testing.
 	testenv.Run(t, func(t *testing.T) {
 		f := startTaught(t)
 		f.snapshotAll(3)
+		f.reboot(3, "v2") // A rollout would compare the host first.
 		f.mustFail(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{3}}), ErrDiffers, "than host 3", "no reference")
 		f.must(f.EndProbation(f.ctx, 3))
 		f.must(errors.Join(f.Refill(f.ctx, 1, 1, 3), f.Refill(f.ctx, 1, 2, 3)))

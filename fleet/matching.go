@@ -21,6 +21,8 @@ type referees struct {
 	// trusted have a state that may be served. stopped have no state to compare, since a command has failed on them.
 	// others answer, and are neither.
 	trusted, stopped, others []afloat.HostID
+	// unstored means that one has stopped without storing its state, so that a new build runs answered commands again.
+	unstored bool
 }
 
 func (s *survey) refereesOf(subject afloat.HostID, group afloat.GroupID, voters []afloat.HostID) (r referees) {
@@ -29,7 +31,7 @@ func (s *survey) refereesOf(subject afloat.HostID, group afloat.GroupID, voters 
 		switch {
 		case report == nil:
 		case own != nil && own.Stopped != "" && report.Findings.Differences[group] == "":
-			r.stopped = append(r.stopped, id)
+			r.stopped, r.unstored = append(r.stopped, id), r.unstored || own.machineFails() && !own.StoredBeforeFailure
 		case !s.hasState(id, group), !report.hasEvidence(group):
 			r.others = append(r.others, id)
 		default:
@@ -151,7 +153,7 @@ func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStat
 		hopeless := admitted && !tried && c.complete && v.agreement == incomparable && !t.promisesEqualBytes(view.Kind)
 		mu.Lock()
 		defer mu.Unlock()
-		if hopeless || c.isMatch(t.self.ID, s.refereesOf(t.self.ID, view.Group, view.Voters)) {
+		if hopeless || c.isMatch(t.self.ID, t.referees(s, view)) {
 			m.settled[view.Group], m.compared, m.entries = true, m.compared+1, m.entries+c.entries
 		} else if m.differs = m.differs || v.agreement > agreed; c.complete && v.agreement > agreed {
 			undecided = append(undecided, view.Group)
@@ -164,9 +166,19 @@ func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStat
 	return m
 }
 
+// referees returns the referees of one of the host's replicas. Voters that have stopped without storing their state
+// count for nothing, unless this is the build that a rollback returns to: see stopped_groups.go.
+func (t *trustSearch) referees(s *survey, view *Replica) referees {
+	r := s.refereesOf(t.self.ID, view.Group, view.Voters)
+	if r.unstored && !s.dir.beganOn(t.identity) {
+		r.stopped, r.others = nil, append(r.others, r.stopped...)
+	}
+	return r
+}
+
 // needsNoMatch reports whether a replica is exempt from matching, since no comparison could show it to be wrong.
 func (t *trustSearch) needsNoMatch(s *survey, view *Replica, tried bool) bool {
-	r := s.refereesOf(t.self.ID, view.Group, view.Voters)
+	r := t.referees(s, view)
 	// With certificates, a host of version 0.0.6 gives its checksums only to operators, and so to a controller.
 	refuse := t.secure && len(r.trusted) > 0 && !slices.ContainsFunc(r.trusted, func(id afloat.HostID) bool { return s.reports[id].Compares })
 	return len(view.members()) < 3 || t.declaresVaryingSnapshots(view.Kind) || r.haveAllStopped(len(view.Voters)) ||

@@ -195,6 +195,25 @@ func TestAFaultInARareCommandIsFoundByALaterWaveAtItsVeryEntry(t *testing.T) {
 	})
 }
 
+// The rare command comes after every upgraded host has passed. A host that was restarted would run it again, and agree.
+func TestOldReplicasAreComparedBeforeTheLastTwoAreRestarted(t *testing.T) {
+	t.Parallel()
+	for words, rolled := range map[string][]afloat.HostID{"than hosts 2, 3 (v1/": {1}, "than host 3 (v1/": {1, 2}} {
+		t.Run(words, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := newFleet(t, 3, 1, 3)
+				f.amendRelease = map[string]func(*afloat.Kind){"v2": withFlaw(wrongAmount)}
+				f.up("v1").must(f.Forward(f.ctx, Rollout{To: toV2, Hosts: rolled}))
+				must(f.add(1, afloat.RequestID{}))
+				if f.mustFail(f.Forward(f.ctx, Rollout{}), ErrDiffers, words); f.restartCount() != len(rolled) {
+					t.Fatalf("%d hosts were restarted, want %d", f.restartCount(), len(rolled))
+				}
+			})
+		})
+	}
+}
+
 func TestOneOldReplicaAloneHaltsTheRolloutAndRefillsNothing(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
@@ -209,6 +228,7 @@ func TestOneOldReplicaAloneHaltsTheRolloutAndRefillsNothing(t *testing.T) {
 		strikes.Store(true)
 		_, err := f.add(1, afloat.RequestID{})
 		f.must(err)
+		f.reboot(2, "v2") // A rollout would compare the host first, while two old replicas are left.
 		f.mustFail(f.Forward(f.ctx, Rollout{}), ErrDiffers, "one replica alone is no reference")
 		st, _ := f.Status(f.ctx)
 		if st.Healthy || slices.ContainsFunc(st.Hosts, func(h HostStatus) bool { return h.Replicas.Stopped > 0 }) {

@@ -161,7 +161,7 @@ func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) (unchecked []aflo
 	checked := map[afloat.GroupID]bool{}
 	for _, c := range results {
 		v := c.worst()
-		if v.agreement == disputed && slices.Contains(v.dissenters, j.id) {
+		if v.agreement == disputed && slices.Contains(v.dissenters, j.id) && !c.differsOnlyInResults() {
 			return nil, final(fmt.Errorf("%w: %s; if host %d is right, run `afloat group refill --group %d --host %d --from %[3]d`, or go back with this state by --no-compare",
 				ErrDiffers, c, v.reference[0], c.group, j.id))
 		}
@@ -171,7 +171,8 @@ func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) (unchecked []aflo
 		if v.agreement == diverged && slices.ContainsFunc(v.dissenters, s.hasLeftStart) {
 			j.faulty.Store(true)
 		}
-		checked[c.group] = c.varies || !slices.Contains(v.dissenters, j.id) && slices.Contains(c.state.reference, j.id) && slices.ContainsFunc(c.state.reference, c.isOld)
+		equal := slices.Contains(c.state.reference, j.id) && slices.ContainsFunc(c.state.reference, c.isOld)
+		checked[c.group] = (equal || c.varies) && !slices.Contains(v.dissenters, j.id)
 	}
 	groups = slices.DeleteFunc(groups, func(p Placement) bool { return checked[p.Group] })
 	if j.faulty.Load() {

@@ -26,6 +26,9 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.untilSpare(ctx, j.objection); err != nil {
 		return err
 	}
+	if err := j.compareWhileOld(ctx); err != nil {
+		return err
+	}
 	if err := j.snapshotFirst(ctx); err != nil {
 		return err
 	}

@@ -176,6 +176,36 @@ func (j *hostJob) hasRestarted(ctx context.Context) bool {
 	return r != nil && r.Boot != j.report.Boot
 }
 
+// compareWhileOld runs before a rollout restarts a host on the new build, and compares the groups that would then lose
+// their reference of the old build. The restart runs the log after the last snapshot again, so a command on which the
+// new build has gone wrong since its own comparison would afterwards be wrong here too, and never be noticed.
+//
+// A group's last old replica is always compared. Its last but one is, if the new build has served since before this run,
+// because two old replicas can still show which side is right.
+func (j *hostJob) compareWhileOld(ctx context.Context) error {
+	s := j.spared
+	if j.course.action != actionForward || j.NoCompare || s.hasLeftStart(j.id) {
+		return nil
+	}
+	groups, _ := j.applicationGroups(s)
+	groups = slices.DeleteFunc(groups, func(p Placement) bool {
+		old := s.onOldBuild(p)
+		serving := except(s.trustedWithout(j.id, p.Group, p.Hosts), old...)
+		due := len(old) == 1 || len(old) == 2 && len(except(serving, j.rolled...)) == 0
+		return !due || len(serving) == 0 || s.leads[p.Group] == nil || s.unfit(replicaID{j.id, p.Group})
+	})
+	if len(groups) == 0 {
+		return nil
+	}
+	j.emit(Event{Host: j.id, Phase: PhaseChecking, Detail: "comparing its replicas while they run the old build"})
+	results, failure := j.compareGroups(ctx, s, groups)
+	differences, err := j.settle(ctx, s, results)
+	if err := cmp.Or(s.dir.differenceError(differences), failure, err); err != nil {
+		return err
+	}
+	return j.untilSpare(ctx, j.objection)
+}
+
 // compareUnderTraffic compares the host's replicas with their peers. It compares those of the first upgraded host (the
 // canary) again after its observation period. Every host is a canary until one has passed.
 func (j *hostJob) compareUnderTraffic(ctx context.Context) (matching, error) {

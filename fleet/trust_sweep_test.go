@@ -257,7 +257,7 @@ func (w *walk) stopOneIfHealthy() {
 		return
 	}
 	id := w.anyHost()
-	if w.IntN(2) == 0 {
+	if w.IntN(2) == 0 || slices.ContainsFunc(st.Hosts, func(h HostStatus) bool { return h.Replicas.OnProbation > 0 }) {
 		id = slices.MaxFunc(st.Hosts, func(a, b HostStatus) int { return a.Replicas.Leading - b.Replicas.Leading }).ID
 	}
 	w.t.Log("stop host", id)

@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package fleet
 
 import (
@@ -14,6 +12,7 @@ import (
 
 // A result that is encoded from a Go map of two keys has the rarer order in one replica of eight. Here that is the last replica of the old build.
 func TestAResultThatDiffersByChanceStopsNoGroup(t *testing.T) {
+	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := newFleet(t, 3, 1, 3)
 		var strikes atomic.Bool
@@ -35,7 +34,12 @@ func TestAResultThatDiffersByChanceStopsNoGroup(t *testing.T) {
 		must(f.agent(1).compareOwn(f.ctx, 1, onPatrol))
 		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
 		defer cancel()
-		_, err := f.agent(1).Host().Group(1).Read(ctx, nil)
-		f.must(err)
+		f.must(retry(ctx, forever, func() error {
+			_, err := f.agent(3).Host().Group(1).Propose(ctx, []byte("+"))
+			return err
+		}))
+		f.mustFail(must(f.PlanForward(f.ctx, Rollout{})).Blocked(), nil, "host 3 cannot be spared")
+		f.must(f.Back(f.ctx, Rollout{}))
+		f.awaitTrusted()
 	})
 }
