@@ -147,6 +147,9 @@ func (t *trustSearch) look() {
 	held = slices.DeleteFunc(held, func(g afloat.GroupStatus) bool { return g.Group == DirectoryGroup })
 	s, peers := t.surveyPeers(dir, held)
 	if !t.probation.read().Admitted {
+		if dir.Version > 0 && slices.ContainsFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].revision().replaces(dir.revision()) }) {
+			return // The host's directory may be from before a rollout, as on an old disk.
+		}
 		if witness := s.witnessOf(t.identity, tried); witness != nil {
 			waived := witness.Trust.Waived && tried
 			_ = t.admitBuild(t.ctx, waived, func(afloat.GroupID) bool { return waived }) // It fails only if the host is stopping.

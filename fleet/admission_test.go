@@ -275,6 +275,69 @@ func TestGoingBackRebuildsAReplicaThatItCannotCompare(t *testing.T) {
 	})
 }
 
+// The canary's states are right, and its replies are wrong. It keeps them for retries, in a snapshot that no checksum covers.
+func TestNoRetryGetsAReplyOfABuildThatNeverPassed(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*testFleet){
+		"a fallback": func(f *testFleet) { f.reboot(1, "v1") },
+		"a rollback": func(f *testFleet) { f.must(f.Back(f.ctx, Rollout{})) },
+		"a fix": func(f *testFleet) {
+			f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2.1", "flat"}, Hosts: []afloat.HostID{1}}))
+		},
+		"--no-compare": func(f *testFleet) { f.must(f.Back(f.ctx, Rollout{NoCompare: true})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := newFleet(t, 3, 1, 3)
+				f.amendRelease = map[string]func(*afloat.Kind){"v2": withFlaw(wrongResult)}
+				f.up("v1").leaveCanaryOnProbation()
+				request := afloat.Request{Command: []byte("+"), ID: afloat.RequestID{Client: 7, Seq: 1}}
+				first := must(f.agent(2).Host().Group(1).Do(f.ctx, request))
+				f.awaitStatus("the canary has run it", func(Status) bool { return must(f.agent(1).Host().Group(1).Status(f.ctx)).Applied >= first.Index })
+				f.must(f.agent(1).Host().Group(1).Snapshot(f.ctx))
+				f.reboot(1, "v2") // It forgets which results it has given.
+				leave(f)
+				f.awaitTrusted()
+				f.must(f.Transfer(f.ctx, 1, 1))
+				if again := must(f.agent(1).Host().Group(1).Do(f.ctx, request)); !slices.Equal(again.Data, first.Data) {
+					t.Fatalf("the retry is answered %v, and was %v", again.Data, first.Data)
+				}
+			})
+		})
+	}
+}
+
+func TestAFixIsNotBlamedForWhatTheFaultyBuildHasComputedSinceTheHalt(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 2, 3)
+		f.amendRelease = map[string]func(*afloat.Kind){"v2": withFlaw(wrongAmount)}
+		must(f.up("v1").add(1, afloat.RequestID{}))
+		f.mustFail(f.Forward(f.ctx, Rollout{To: toV2}), ErrDiffers, "in group 1")
+		later := must(f.agent(2).Host().Group(2).Do(f.ctx, afloat.Request{Command: []byte("+")}))
+		f.awaitStatus("the canary has run it", func(Status) bool { return must(f.agent(1).Host().Group(2).Status(f.ctx)).Applied >= later.Index })
+		f.must(f.agent(1).Host().Group(2).Snapshot(f.ctx))
+		f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2.1", "flat"}}))
+		f.expectEqualReplicas()
+	})
+}
+
+func TestAFaultyCanaryOfAThirdRolloutStopsNoGroup(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 2, 3)
+		f.amendRelease = map[string]func(*afloat.Kind){"v3": withFlaw(wrongAmount)}
+		verify := f.up("v1").write()
+		for _, release := range []string{"v2", "v2.1"} {
+			f.must(f.Forward(f.ctx, Rollout{To: Goal{release, "flat"}}))
+			f.must(f.Commit(f.ctx, Rollout{}))
+		}
+		f.mustFail(f.Forward(f.ctx, Rollout{To: Goal{"v3", "flat"}}), ErrDiffers, "host 1 (v3/", "than hosts 2, 3 (v2.1/")
+		verify()
+	})
+}
+
 // Both old replicas have been filled since the rollout began, so neither can show that the old build computed its state.
 func TestAFaultyCanaryStopsNoGroupWhoseOldReplicasAreOnNewDisks(t *testing.T) {
 	t.Parallel()

@@ -100,7 +100,7 @@ func (b *findingsBook) read(replicas []afloat.GroupStatus) Findings {
 	f := Findings{Differences: map[afloat.GroupID]string{}, Uncompared: slices.Clone(b.Uncompared)}
 	maps.Copy(f.Differences, b.Differences)
 	for i := range replicas {
-		if g := &replicas[i]; g.Diverged != "" {
+		if g := &replicas[i]; g.Diverged != "" && g.Diverged != taintReason {
 			f.Differences[g.Group] = g.Diverged
 		}
 	}

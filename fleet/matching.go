@@ -1,9 +1,9 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,7 +30,7 @@ func (s *survey) refereesOf(subject afloat.HostID, group afloat.GroupID, voters 
 		report, own := s.reports[id], s.adrift(id, group)
 		switch {
 		case report == nil:
-		case own != nil && own.Stopped != "" && report.Findings.Differences[group] == "":
+		case own != nil && own.Stopped != "" && !strings.Contains(own.Stopped, afloat.ErrDiverged.Error()):
 			r.stopped, r.unstored = append(r.stopped, id), r.unstored || own.machineFails() && !own.StoredBeforeFailure
 		case !s.hasState(id, group), !report.hasEvidence(group):
 			r.others = append(r.others, id)
@@ -102,7 +102,7 @@ func (t *trustSearch) matchReplicas(s *survey, held []afloat.GroupStatus, tried 
 // beOwnCanary admits a build that no rollout has brought, on the terms on which a controller admits a canary. Replicas
 // that could not be compared hold that up for [ClientOptions.Patience].
 func (t *trustSearch) beOwnCanary(s *survey, held []afloat.GroupStatus) {
-	if slices.ContainsFunc(held, func(g afloat.GroupStatus) bool { return g.Diverged != "" }) {
+	if slices.ContainsFunc(held, func(g afloat.GroupStatus) bool { return g.Diverged != "" && g.Diverged != taintReason }) {
 		return
 	}
 	soaked := time.Since(t.began)
@@ -120,10 +120,17 @@ func (t *trustSearch) beOwnCanary(s *survey, held []afloat.GroupStatus) {
 // compareWithReferees compares some of the host's replicas once, as far as they need a match and can be compared now.
 func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStatus, tried bool) matching {
 	m := matching{settled: map[afloat.GroupID]bool{}}
+	record := t.probation.read()
 	var views []*Replica
+	var rebuilt []afloat.GroupID
 	for i := range replicas {
 		switch g, view := &replicas[i], briefly(&replicas[i]); {
+		case g.Diverged != "" && strings.Contains(g.Stopped, "is being refilled"): // Asking again would replace its sources.
+		case g.Diverged == taintReason, g.Diverged != "" && record.Admitted && !tried:
+			rebuilt = append(rebuilt, g.Group)
 		case g.Diverged != "" || g.Standing == standingStale || len(g.Members) == 0:
+		case record.Tainted && g.Received.From == 0 && len(t.referees(s, &view).trusted) > 0:
+			rebuilt = append(rebuilt, g.Group)
 		case t.needsNoMatch(s, &view, tried):
 			m.settled[g.Group] = true
 		case time.Now().Before(t.notBefore[g.Group]):
@@ -132,7 +139,8 @@ func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStat
 			views = append(views, &view)
 		}
 	}
-	comparer, began, admitted := t.ownComparer(), time.Now(), t.probation.read().Admitted
+	fanOut(len(rebuilt), func(i int) { t.rebuild(rebuilt[i]) })
+	comparer, began, admitted := t.ownComparer(), time.Now(), record.Admitted
 	comparer.persistence = callTimeout
 	comparer.giveUpOn(sortedKeys(s.down)...)
 	var mu sync.Mutex
@@ -146,7 +154,7 @@ func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStat
 		}
 		v := c.worst()
 		if v.agreement == diverged && slices.Contains(v.dissenters, t.self.ID) && admitted && !tried {
-			t.refillInBackground(view.Group, v.reference)
+			t.rebuild(view.Group, v.reference...)
 			return nil
 		}
 		// If a kind promises no equal bytes, replicas that all differ prove nothing, and they always will differ.
@@ -185,9 +193,16 @@ func (t *trustSearch) needsNoMatch(s *survey, view *Replica, tried bool) bool {
 		s.dir.Rollout == nil && !t.promisesEqualBytes(view.Kind) || refuse && (!tried || t.probation.unlisted.Load())
 }
 
-// refillInBackground has a quarantined replica fetch a peer's state. It is compared again once it has that.
-func (t *trustSearch) refillInBackground(group afloat.GroupID, from []afloat.HostID) {
-	ctx, cancel := context.WithTimeout(t.ctx, cmp.Or(t.config.ElectionTimeout, time.Second))
+// taintReason is why a replica is quarantined that a build has left without having been admitted.
+const taintReason = "a build that never passed its probation has run it"
+
+// rebuild quarantines a replica, unless it is already, and has it fetch the state of one of the given peers, or of any.
+// The work goes on after rebuild has returned. The replica is compared once it has that state.
+func (t *trustSearch) rebuild(group afloat.GroupID, from ...afloat.HostID) {
+	ctx, cancel := context.WithTimeout(t.ctx, time.Second)
 	defer cancel()
-	_ = t.host.Group(group).Refill(ctx, from...) // The refill goes on after the timeout.
+	own := t.host.Group(group)
+	if st, err := own.Status(ctx); err == nil && (st.Diverged != "" || st.Received.From == 0 && own.SetStateAside(ctx, taintReason) == nil) {
+		_ = own.Refill(ctx, from...) // The next look asks again.
+	}
 }

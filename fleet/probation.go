@@ -58,6 +58,9 @@ type probationRecord struct {
 	// Returned means that a new build may have been admitted here earlier in the open rollout, so that the states may
 	// come from that build, whichever runs now.
 	Returned bool `json:"returned,omitempty"`
+	// Tainted means that a build has left the store without having been admitted. A comparison does not cover all that
+	// it may have stored, such as the replies that are kept for retries, so its replicas are rebuilt from their peers.
+	Tainted bool `json:"tainted,omitempty"`
 	// Heir is the build to which a rollback is about to return the host, and which may keep this evidence.
 	Heir string `json:"heir,omitempty"`
 }
@@ -113,6 +116,9 @@ func (a *Agent) loadProbation(dir *Directory) {
 	case current && stored.Heir == a.identity && dir.beganOn(a.identity):
 		record.Admitted, record.Unmatched = stored.Admitted, stored.Unmatched
 	}
+	if stored.Build != "" && stored.Build != a.identity && (current && !stored.Admitted || stored.Start == 0 && !stored.Passed) || stored.Tainted {
+		record.Tainted = true
+	}
 	if dir != nil && dir.Version > 0 {
 		record = a.following(record, dir)
 		if cluster, _ := afloat.StoreCluster(*c); cluster == 0 { // The store has no replicas yet, so those that it gets need no match.
@@ -167,6 +173,7 @@ func (a *Agent) followRollout(dir *Directory) {
 func (a *Agent) keepProbation(record probationRecord) {
 	p := &a.probation
 	record.Start, record.Cluster, record.Passed = a.host.Storage().StartID(), a.host.ClusterID(), record.isComplete()
+	record.Tainted = record.Tainted && !record.Passed
 	if p.record.Store(&record); reflect.DeepEqual(record, p.saved) {
 		return
 	}
@@ -298,9 +305,14 @@ func (a *Agent) endProbation(ctx context.Context, o order) error {
 	if o.Epoch != 0 && !o.Waived {
 		slices.Sort(o.Matched)
 		a.probation.unlisted.Store(o.Matched == nil)
+		tainted := a.probation.read().Tainted
 		return a.admitBuild(ctx, false, func(group afloat.GroupID) bool {
 			_, matched := slices.BinarySearch(o.Matched, group)
-			return matched
+			if !matched || !tainted {
+				return matched
+			}
+			st, err := a.host.Group(group).Status(ctx)
+			return err == nil && st.Received.From != 0
 		})
 	}
 	if err := a.withhold(ctx, false, a.disputes.read()...); err != nil {

@@ -138,6 +138,7 @@ func TestTheOldBuildRefillsWhatACanaryHasLeftThoughAPeerWasDownAtFirst(t *testin
 			f.must(own.Snapshot(f.ctx))
 		}
 		f.stop(1, 2)
+		f.must(afloat.WriteNote(f.config(1, "v1"), probationNote, nil)) // With the note, the host would rebuild them at once.
 		f.must(f.start(1, "v1"))
 		f.awaitNotice("could not be compared: groups 1, 2")
 		f.must(f.start(2, "v1"))

@@ -147,6 +147,7 @@ func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) (unchecked []aflo
 		return nil, nil
 	}
 	j.enter(PhaseComparing)
+	passed := s.reports[j.id].trustsNewReplicas()
 	results, err := j.compareGroups(ctx, s, slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool {
 		own := s.adrift(j.id, p.Group)
 		return len(p.Hosts) > 1 && (own != nil && (own.Leader == 0 || own.Stopped != "") || s.givenUp(j.id, p.Group) || s.leads[p.Group] == nil)
@@ -174,6 +175,9 @@ func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) (unchecked []aflo
 		equal := slices.Contains(c.state.reference, j.id) && slices.ContainsFunc(c.state.reference, c.isOld)
 		checked[c.group] = (equal || c.varies) && !slices.Contains(v.dissenters, j.id)
 	}
+	if !passed { // No comparison covers all that a build may have stored, such as the replies that are kept for retries.
+		j.setUncomparedAside(ctx, s, slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool { return !checked[p.Group] }))
+	}
 	groups = slices.DeleteFunc(groups, func(p Placement) bool { return checked[p.Group] })
 	if j.faulty.Load() {
 		if err := j.setAllAside(ctx, results); err != nil {
@@ -182,6 +186,24 @@ func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) (unchecked []aflo
 		}
 	}
 	return j.setUncomparedAside(ctx, s, groups), nil
+}
+
+// setAsideBeforeTheFix runs before a rollout takes a host from one new build to another. If the build that it leaves
+// has not passed, or has diverged, it quarantines the replicas that the old build's can refill. The next build would
+// otherwise be blamed for their states.
+func (j *hostJob) setAsideBeforeTheFix(ctx context.Context) error {
+	s := j.spared
+	r := s.reports[j.id]
+	if j.course.action != actionForward || !s.hasLeftStart(j.id) || !r.Compares || r.trustsNewReplicas() && r.Replicas.Diverged == 0 {
+		return nil
+	}
+	if err := j.drain(ctx); err != nil {
+		j.undrain(ctx)
+		return err
+	}
+	groups, _ := j.applicationGroups(s)
+	j.setUncomparedAside(ctx, s, slices.DeleteFunc(groups, func(p Placement) bool { return !s.hasState(j.id, p.Group) && r.Findings.Differences[p.Group] != "" }))
+	return j.untilSpare(ctx, j.objection)
 }
 
 // onOldBuild returns the voters of a group that answer, and run the build on which they began the rollout.
@@ -205,7 +227,7 @@ func (j *hostJob) setUncomparedAside(ctx context.Context, s *survey, groups []Pl
 		}
 		ctx, cancel := context.WithTimeout(ctx, j.patience)
 		defer cancel()
-		reason := fmt.Sprintf("in %s, host %d could not be compared before its rollback", groupName(p.Group), j.id)
+		reason := fmt.Sprintf("in %s, host %d leaves a build whose state is not known to be right", groupName(p.Group), j.id)
 		err := j.setAside(ctx, j.holder, j.id, p.Group, reason)
 		if done[i] = err == nil; err != nil {
 			j.emit(Event{Host: j.id, Phase: PhaseComparing, Detail: "going on, although " + err.Error()})

@@ -35,6 +35,9 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.prepareToGoBack(ctx); err != nil {
 		return err
 	}
+	if err := j.setAsideBeforeTheFix(ctx); err != nil {
+		return err
+	}
 	if err := j.tryPeers(ctx); err != nil {
 		return err
 	}
