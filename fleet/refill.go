@@ -214,7 +214,7 @@ func (s *survey) onOldBuild(p Placement) []afloat.HostID {
 // setUncomparedAside quarantines the host's replicas of the groups in which a trusted replica of the old build can
 // refill them. It returns the other groups, unless the old build's replicas have stopped, and so know no better.
 func (j *hostJob) setUncomparedAside(ctx context.Context, s *survey, groups []Placement) (left []afloat.GroupID) {
-	done := make([]bool, len(groups))
+	done, quarantined := make([]bool, len(groups)), make([]bool, len(groups))
 	fanOut(len(groups), func(i int) {
 		p := groups[i]
 		if lead := s.leaderOf(p.Group); lead != nil && len(p.Hosts) == 1 {
@@ -229,7 +229,7 @@ func (j *hostJob) setUncomparedAside(ctx context.Context, s *survey, groups []Pl
 		defer cancel()
 		reason := fmt.Sprintf("in %s, host %d leaves a build whose state is not known to be right", groupName(p.Group), j.id)
 		err := j.setAside(ctx, j.holder, j.id, p.Group, reason)
-		if done[i] = err == nil; err != nil {
+		if done[i], quarantined[i] = err == nil, err == nil; err != nil {
 			j.emit(Event{Host: j.id, Phase: PhaseComparing, Detail: "going on, although " + err.Error()})
 		}
 	})
@@ -237,8 +237,22 @@ func (j *hostJob) setUncomparedAside(ctx context.Context, s *survey, groups []Pl
 		if !done[i] {
 			left = append(left, p.Group)
 		}
+		if quarantined[i] && s.reports[j.id].Findings.Differences[p.Group] == "" && !j.faulty.Load() {
+			j.quarantined = append(j.quarantined, p.Group)
+		}
 	}
 	return left
+}
+
+// refillQuarantined is for a host that still runs the build which it was to leave. That build refills no replica by
+// itself, so it is told to refill those that were quarantined only as a precaution.
+func (j *hostJob) refillQuarantined(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	fanOut(len(j.quarantined), func(i int) {
+		_ = j.order(ctx, j.id, "group/refill", order{holder: j.holder, Group: j.quarantined[i]}) // It goes on after the timeout. Status names any that is left.
+	})
+	j.quarantined = nil
 }
 
 // setAllAside moves the host's leaderships away, and quarantines each of its replicas for which two replicas of the old

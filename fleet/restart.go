@@ -32,16 +32,10 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.snapshotFirst(ctx); err != nil {
 		return err
 	}
-	if err := j.prepareToGoBack(ctx); err != nil {
-		return err
+	err := j.leaveBuild(ctx)
+	if j.report != nil && j.report.identity() == formerBuild {
+		j.refillQuarantined(ctx)
 	}
-	if err := j.setAsideBeforeTheFix(ctx); err != nil {
-		return err
-	}
-	if err := j.tryPeers(ctx); err != nil {
-		return err
-	}
-	err := j.restartOn(ctx, j.goal)
 	if err == nil && (j.course.action == actionForward || j.course.action == actionRestart) {
 		if j.watch(j.report); j.report.revived() { // it crashed and was restarted before the controller saw its first start
 			return crashError(j.report.Failed, j.report)
@@ -66,6 +60,16 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 		return fmt.Errorf("%w; nor could it be returned to %s: %w", err, former.name(), undo)
 	}
 	return fmt.Errorf("%w; it is back on %s, and its log should say why", err, former.name())
+}
+
+// leaveBuild quarantines the states that the next build must not take over, and restarts the host.
+func (j *hostJob) leaveBuild(ctx context.Context) error {
+	for _, step := range []func(context.Context) error{j.prepareToGoBack, j.setAsideBeforeTheFix, j.tryPeers} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return j.restartOn(ctx, j.goal)
 }
 
 // tryPeers orders the host's peers to test their disks and links. The results appear in the reports that are collected

@@ -267,8 +267,9 @@ func (j *hostJob) compareAndHalt(ctx context.Context) (matching, error) {
 		}
 	}
 	if len(undecided) > 0 {
-		err = cmp.Or(err, final(fmt.Errorf("host %d stays on probation, since %w in %s: replicas of one build give different snapshots or results there, or only one "+
-			"build has a Kind.Checksum. Mend that in a new build, declare Kind.SnapshotsVary, or run this again with --no-compare", j.id, errUncompared, listed("group", undecided))))
+		err = cmp.Or(err, final(fmt.Errorf("host %d stays on probation, since %w in %s: they are not equal, and nothing shows which is right. "+
+			"The new build may be faulty, so run `afloat rollout back`. Only if you know that equal states give different snapshots or results there, "+
+			"or that just one build has a Kind.Checksum, declare Kind.SnapshotsVary, or pass --no-compare", j.id, errUncompared, listed("group", undecided))))
 	}
 	return m, cmp.Or(s.dir.differenceError(differences), failure, err)
 }
