@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type archivePart struct {
 	// behind is a group whose lack of a quorum keeps the archive's new restore points from being usable, or 0, as the
 	// archiver last reported.
 	behind afloat.GroupID
+	// cuts counts the cuts that this process has been told of.
+	cuts atomic.Uint64
 }
 
 // archiveRequest is the body of each request of the archiver.
@@ -146,6 +149,7 @@ func (a *Agent) serveStored(_ http.ResponseWriter, r *http.Request, req *archive
 		err = pause.Archived(r.Context())
 	}
 	part := &a.archive
+	part.cuts.Add(1)
 	part.mu.Lock()
 	upTo, due := time.Now().Add(-req.Lag), part.noted.IsZero() || time.Since(part.noted) >= archiveNoteGap
 	if part.upTo, part.behind = upTo, req.Behind; due {

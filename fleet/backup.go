@@ -105,6 +105,8 @@ type backupRun struct {
 	// of its consistent snapshot across groups, or 0 for a type without [Cuts].
 	survey *survey
 	cuts   map[string]uint64
+	// abandoned has the cuts of failed attempts at one moment. A group that has skipped one waits for its release too.
+	abandoned []map[string]uint64
 	// passed has the groups that passed their kinds' cuts at the backup's moment, with those kinds.
 	passed map[afloat.GroupID]string
 	// differing has the groups whose replicas are known to differ, from survey.diverged.
@@ -251,15 +253,18 @@ func (b *backupRun) beginCut(ctx context.Context, p Placement) error {
 // releaseCuts tells the groups that they can drop the state which they retained for the backup's consistent snapshot.
 // It makes one short attempt, even if ctx has ended.
 func (b *backupRun) releaseCuts(ctx context.Context) {
-	if len(b.cuts) == 0 {
+	if len(b.cuts)+len(b.abandoned) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*callTimeout)
 	defer cancel()
 	groups := sortedKeys(b.survey.leads)
 	fanOut(len(groups), func(i int) {
-		if lead := b.survey.leads[groups[i]]; b.cuts[lead.Kind] != 0 {
-			_ = b.ask(ctx, cmp.Or(b.saved[lead.Group].Host, lead.Leader), "release", &backupRequest{Group: lead.Group, Kind: lead.Kind, Cut: b.cuts[lead.Kind]})
+		lead := b.survey.leads[groups[i]]
+		for _, cuts := range append(slices.Clip(b.abandoned), b.cuts) {
+			if cut := cuts[lead.Kind]; cut != 0 {
+				_ = b.ask(ctx, cmp.Or(b.saved[lead.Group].Host, lead.Leader), "release", &backupRequest{Group: lead.Group, Kind: lead.Kind, Cut: cut})
+			}
 		}
 	})
 }

@@ -23,7 +23,7 @@ import (
 const (
 	// A hold ends by itself after its limit, as when the backup is killed or frozen. The limit begins at leastHoldLimit,
 	// and doubles up to mostHoldLimit while attempts fail.
-	leastHoldLimit, mostHoldLimit = 500 * time.Millisecond, 4 * time.Second
+	leastHoldLimit, mostHoldLimit = 500 * time.Millisecond, 2 * time.Second
 	// passesAtOnce is how many groups of one host pass a cut at a time.
 	passesAtOnce = 1024
 )
@@ -109,8 +109,12 @@ func (b *backupRun) fixMoment(ctx context.Context) error {
 		if err := b.surveyAgain(ctx); err != nil {
 			return final(err)
 		}
+		began := time.Now()
 		if err := b.tryMoment(ctx, limit); err != nil {
-			b.releaseCuts(ctx)
+			if len(b.cuts) > 0 {
+				b.abandoned = append(b.abandoned, b.cuts)
+			}
+			_ = sleep(ctx, max(4*min(time.Since(began), limit), answerWait)) // Failed attempts must not keep writes waiting for most of the time.
 			b.cuts, b.passed, limit = map[string]uint64{}, nil, min(2*limit, mostHoldLimit)
 			return fmt.Errorf("the groups could not be captured at one moment: %w", err)
 		}

@@ -55,9 +55,20 @@ type fenceOrder struct {
 	Fencing
 }
 
-func (o fenceOrder) auditText() string { return cmp.Or(o.Why, "the fence is lifted") }
+func (o fenceOrder) auditText() string {
+	if o.Stamp == 0 {
+		return ""
+	}
+	return cmp.Or(o.Why, "the fence is lifted")
+}
 
-// serveFence returns the order that holds, once this host has saved the given one and acts on it.
+// fenceReply has the order that holds on a host, and how many cuts archivers have told its process of.
+type fenceReply struct {
+	Fencing
+	Cuts uint64 `json:"cuts"`
+}
+
+// serveFence answers once this host has saved the given order, and acts on it. An empty order only asks.
 func (a *Agent) serveFence(r *http.Request) (any, error) {
 	var o fenceOrder
 	if err := readBody(r, maxOrderBytes, &o); err != nil {
@@ -77,7 +88,7 @@ func (a *Agent) serveFence(r *http.Request) (any, error) {
 		holds = adopted.fencing()
 		return holds.or(o.Fencing) == holds
 	})
-	return holds, err
+	return fenceReply{holds, a.archive.cuts.Load()}, err
 }
 
 // heedFence makes this host refuse clients' requests, or stop doing so.
@@ -112,17 +123,69 @@ func (c *Client) Unfence(ctx context.Context) error {
 }
 
 // FenceFormer makes one short attempt to fence the cluster that a backup is of, at the addresses that the backup has.
-// promoted is the time of the archive's fence if that is the cause, and is zero if an operator has asked for this.
-func (c *Client) FenceFormer(ctx context.Context, saved *archive.Backup, promoted time.Time) error {
-	var dir Directory
-	if err := json.Unmarshal(saved.Directory, &dir); err != nil {
+func (c *Client) FenceFormer(ctx context.Context, saved *archive.Backup) error {
+	former, err := clusterOf(saved)
+	if err != nil {
 		return err
 	}
-	order := fenceOrder{saved.ClusterID, Fencing{Why: "its backup was restored in its place"}}
-	if !promoted.IsZero() {
-		order = promotionOrder(saved.ClusterID, promoted)
+	return c.orderFence(ctx, former, 0, fenceOrder{saved.ClusterID, Fencing{Why: "its backup was restored in its place"}})
+}
+
+// ErrArchivedElsewhere means that a promotion has left a fleet alone, since it may be a drill from a copy of the archive.
+var ErrArchivedElsewhere = errors.New("it still stores cuts in another archive, so this may be a drill from a copy")
+
+// FencePromoted is [Client.FenceFormer] for a promotion, which has fenced the archive at the given time. It stands in for
+// an archiver that has died. So if the hosts answer, it first watches them for three times the gap between two cuts: a
+// live archiver either fences them, or goes on because the archive that was fenced is not its own.
+func (c *Client) FencePromoted(ctx context.Context, saved *archive.Backup, promoted time.Time, gap time.Duration) error {
+	former, err := clusterOf(saved)
+	if err != nil {
+		return err
 	}
-	return c.orderFence(ctx, Cluster{Name: dir.Cluster, Hosts: dir.Hosts}, 0, order)
+	order, to := promotionOrder(saved.ClusterID, promoted), c.clientOf(former, saved.ClusterID)
+	defer to.Close()
+	first := map[afloat.HostID]uint64{}
+	for began := time.Now(); time.Since(began) < 3*gap+answerWait && ctx.Err() == nil; _ = sleep(ctx, answerWait/4) {
+		replies, errs := to.tellAll(ctx, former.Hosts, fenceOrder{Cluster: order.Cluster})
+		for i, h := range former.Hosts {
+			if errs[i] != nil {
+				continue
+			} else if replies[i].Stamp >= order.Stamp {
+				return c.orderFence(ctx, former, 0, order)
+			}
+			if cuts, seen := first[h.ID]; !seen || replies[i].Cuts < cuts {
+				first[h.ID] = replies[i].Cuts
+			} else if replies[i].Cuts >= cuts+2 { // One may be from just before the fence.
+				return ErrArchivedElsewhere
+			}
+		}
+		if len(first) == 0 {
+			return fmt.Errorf("no host of cluster %s answers, or its build cannot be fenced: %w", order.Cluster, errs[0])
+		}
+	}
+	return c.orderFence(ctx, former, 0, order)
+}
+
+func clusterOf(saved *archive.Backup) (Cluster, error) {
+	var dir Directory
+	err := json.Unmarshal(saved.Directory, &dir)
+	if err == nil && len(dir.Hosts) == 0 {
+		err = errors.New("the backup names no host")
+	}
+	return Cluster{Name: dir.Cluster, Hosts: dir.Hosts}, err
+}
+
+// clientOf returns a client with the same credential that speaks only to the cluster with the given id.
+func (c *Client) clientOf(cluster Cluster, id afloat.ClusterID) *Client {
+	to := newClient(cluster, c.credential, ClientOptions{Timeout: c.timeout, OnWait: c.onWait})
+	to.ownCluster = func() afloat.ClusterID { return id }
+	return to
+}
+
+func (c *Client) tellAll(ctx context.Context, hosts []Host, o fenceOrder) ([]fenceReply, []error) {
+	replies, errs := make([]fenceReply, len(hosts)), make([]error, len(hosts))
+	fanOut(len(hosts), func(i int) { errs[i] = c.call(ctx, hosts[i], 2*answerWait, "/v1/fence", o, &replies[i]) })
+	return replies, errs
 }
 
 // promotionOrder returns the order that follows from an archive's fence. Its stamp is the fence's time, so that it is
@@ -134,9 +197,8 @@ func promotionOrder(id afloat.ClusterID, promoted time.Time) fenceOrder {
 // orderFence sends an order to the hosts of a cluster until enough have it, or it has failed for patience. An order
 // without a stamp gets one above all that the hosts know of.
 func (c *Client) orderFence(ctx context.Context, cluster Cluster, patience time.Duration, o fenceOrder) error {
-	to := newClient(cluster, c.credential, ClientOptions{Timeout: c.timeout, OnWait: c.onWait})
+	to := c.clientOf(cluster, o.Cluster)
 	defer to.Close()
-	to.ownCluster = func() afloat.ClusterID { return o.Cluster }
 	if known := c.known.Load(); known.revision().cluster == o.Cluster {
 		to.learn(known)
 	}
@@ -162,8 +224,7 @@ func (c *Client) orderFence(ctx context.Context, cluster Cluster, patience time.
 // sendFence sends an order to every host. It succeeds if a majority of each group's hosts has it: any quorum then has a
 // host that tells the others.
 func (c *Client) sendFence(ctx context.Context, dir *Directory, o fenceOrder) error {
-	holds, errs := make([]Fencing, len(dir.Hosts)), make([]error, len(dir.Hosts))
-	fanOut(len(dir.Hosts), func(i int) { errs[i] = c.call(ctx, dir.Hosts[i], 2*answerWait, "/v1/fence", o, &holds[i]) })
+	holds, errs := c.tellAll(ctx, dir.Hosts, o)
 	var silent, tooOld []afloat.HostID
 	for i, h := range dir.Hosts {
 		switch {

@@ -77,11 +77,27 @@ func TestARestoreFencesTheOldFleetOnlyWhenAskedAndNeverItsSuccessor(t *testing.T
 		brief, cancel := context.WithTimeout(next.ctx, 300*time.Millisecond)
 		defer cancel()
 		next.mustFail(next.Fence(brief, saved.ClusterID), context.DeadlineExceeded)
-		next.must(next.FenceFormer(next.ctx, saved, time.Time{}))
+		next.must(next.FenceFormer(next.ctx, saved))
 		live.awaitStatus("every host is fenced", func(Status) bool {
 			return live.agent(1).Directory().fencing().Why != "" && live.agent(2).Directory().fencing().Why != "" && live.agent(3).Directory().fencing().Why != ""
 		})
 		live.expectFenced(1, 2, 3)
 		next.expectCountedUp(1, 2)
+	})
+}
+
+func TestAPromotionFencesTheOldFleetOnlyIfThatHasNoOtherArchive(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		live := startFleet(t, 1, 1, 1, "v2")
+		store := live.newArchive()
+		a := live.archiveTo(store, 0)
+		saved, _ := live.backupAt(live.newCopy(), store, a.awaitCut())
+		operator := live.newClient(ClientOptions{})
+		live.mustFail(operator.FencePromoted(live.ctx, saved, time.Now(), time.Minute), ErrArchivedElsewhere) // A copy was fenced.
+		live.countUp(1)
+		live.mustFail(a.stop(), context.Canceled)
+		live.must(operator.FencePromoted(live.ctx, saved, time.Now(), 100*time.Millisecond))
+		live.expectFenced(1)
 	})
 }

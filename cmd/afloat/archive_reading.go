@@ -100,6 +100,13 @@ func refuseCutFlags(cmd *cobra.Command, location string) error {
 	return nil
 }
 
+// noteLaterCuts tells the operator if the last cut that can be restored is not the archive's last.
+func (r archiveReader) noteLaterCuts(cmd *cobra.Command, cut *timeline.Cut) {
+	if end, err := timeline.End(cmd.Context(), r.store, cut); err == nil && end.Number > cut.Number && !end.Fence && !end.Restorable() {
+		cmd.Printf("The archive goes on to %s, but those cuts cannot be restored as they are; see `afloat archive check`.\n", end)
+	}
+}
+
 // scratchPrefix names the temporary copies of an archive. Dead ones are deleted by that prefix and a number, so it is
 // none that a user would give to an archive.
 const scratchPrefix = "afloat-unfinished-copy-"

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,9 +42,8 @@ running while they are down. It affects only the cluster with the given id, whic
 	})
 }
 
-// fenceFormer tries to fence the fleet that a backup is of, and returns what to tell the operator.
-func (op operator) fenceFormer(ctx context.Context, saved *archive.Backup, promoted time.Time) string {
-	err := op.FenceFormer(ctx, saved, promoted)
+// describeFence returns what to tell the operator after an attempt to fence the fleet that a backup is of.
+func describeFence(saved *archive.Backup, err error) string {
 	switch {
 	case err == nil:
 		return "The old fleet is fenced, and serves no client."

@@ -114,6 +114,9 @@ func restoreFlags(cmd *cobra.Command) func(context.Context) (saved *archive.Back
 			return nil, func() {}, err
 		}
 		cmd.Printf("Reading %s. To take the same again, pass --cut %d.\n", cut, cut.Number)
+		if !cmd.Flags().Changed("at") && !cmd.Flags().Changed("cut") {
+			r.noteLaterCuts(cmd, cut)
+		}
 		local, _, remove, err := r.copyOf(ctx, cut)
 		if err != nil {
 			return nil, remove, err
@@ -155,7 +158,7 @@ An archive's cut is first brought into the folder for temporary files, where
 		}
 		plan, err := op.PlanRestore(ctx, saved)
 		if err == nil && plan.Done && *fenceOld && !*dryRun {
-			fmt.Fprintln(op.out, op.fenceFormer(ctx, saved, time.Time{}))
+			fmt.Fprintln(op.out, describeFence(saved, op.FenceFormer(ctx, saved)))
 		}
 		if err != nil || plan.Done {
 			return op.conclude(err, "This cluster was restored from %s already. Nothing was changed, and its later writes stand.", saved.Path)
@@ -182,7 +185,7 @@ An archive's cut is first brought into the folder for temporary files, where
 			return err
 		}
 		if *fenceOld {
-			fmt.Fprintln(op.out, op.fenceFormer(ctx, saved, time.Time{}))
+			fmt.Fprintln(op.out, describeFence(saved, op.FenceFormer(ctx, saved)))
 		} else {
 			fmt.Fprintln(op.out, "The old fleet was left alone, as for a drill.", adviseFence(saved))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/archive"
 	"github.com/afloat-raft/afloat/fleet/archive/keys"
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
@@ -104,13 +105,34 @@ func (p *promotion) run(ctx context.Context) error {
 		outcome += "\nThe archive is NOT fenced, so the old fleet can still add to it. Once the archive answers, run this without --no-fence: that only fences it.\n" + adviseFence(saved)
 	} else if saved, err = p.fence(ctx); err != nil {
 		return fmt.Errorf("%w\nNone of the standby's hosts was changed", err)
-	} else if fence, err := timeline.End(ctx, p.store, p.local.Cut); err == nil && fence.Fence {
-		outcome += "\n" + p.fenceFormer(ctx, saved, fence.Time)
 	}
 	if err := p.folder.MarkPromoted(); err != nil {
 		return err
 	}
-	return p.conclude(p.Restore(ctx, saved, p.printCopying("restored")), "%s", outcome)
+	fenced := make(chan error, 1)
+	if !p.noFence {
+		go func() { fenced <- p.fenceFleet(ctx, saved) }()
+	}
+	err = p.conclude(p.Restore(ctx, saved, p.printCopying("restored")), "%s", outcome)
+	if !p.noFence {
+		fmt.Fprintln(p.out, describeFence(saved, <-fenced))
+	}
+	return err
+}
+
+// fenceFleet fences the old fleet, in case its archiver no longer runs.
+func (p *promotion) fenceFleet(ctx context.Context, saved *archive.Backup) error {
+	fence, err := timeline.End(ctx, p.store, p.local.Cut)
+	if err != nil {
+		return err
+	} else if !fence.Fence {
+		return fmt.Errorf("%s does not end with the fence", p.store)
+	}
+	gap := fleet.DefaultCutEvery
+	if earlier, err := timeline.ReadCut(ctx, p.store, max(p.local.Cut.Number, 4)-3); err == nil { // Some cuts come early, so this spans three.
+		gap = min(max(gap, p.local.Cut.Time.Sub(earlier.Time)/3), time.Minute)
+	}
+	return p.FencePromoted(ctx, saved, fence.Time, gap)
 }
 
 // prepare builds a backup from the chosen restore point, checks that the hosts would accept it, and asks the operator
@@ -142,6 +164,9 @@ func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	}
 	cut, question := p.local.Cut, "End the archive for good, stop the old fleet from serving, and promote the standby?"
 	fmt.Fprintf(p.out, "The standby of cluster %q (%s) has %s. It goes into these folders.\n", cut.Cluster, cut.ClusterID, withAge(cut))
+	if !p.noFence && p.number == 0 {
+		p.noteLaterCuts(p.cmd, cut)
+	}
 	if p.printStores(plan.Hosts); p.yes {
 		return saved, nil
 	}

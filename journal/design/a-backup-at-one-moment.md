@@ -16,4 +16,8 @@ The cut keeps messages consistent, but a client is a channel that carries no cut
 
 A write that is in the backup reached its leader before the hold, which is before any group passed. So whatever was answered before that write was sent is in the backup too. That needs each group to have had one leader throughout, which the leader confirms by its term. Otherwise the backup begins another cut.
 
+Three hosts of the payments with 1,024 groups shared four cores of a busy machine with two clients. The slowest payment during a backup took 33, 40 and 33 ms without the hold, and 34, 33 and 60 ms with it, in turn. The backups took 1.7 to 2.2 s without it, and 1.2 to 1.6 s with it.
+
+A failed attempt is followed by a rest of four times its hold. Otherwise one group that hangs in `Begin` would keep all writes waiting for as long as the backup insists.
+
 A host of 0.1.0 cannot hold, so beside one the backup is taken as before.
