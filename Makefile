@@ -209,6 +209,7 @@ test-scripts: build control-plane ## as root: the scripts that have shown bugs, 
 	.ci/install nft:nftables jq:jq curl:curl cc:gcc strace:strace redis-cli:redis-tools node:nodejs npm:npm /usr/lib/python3/dist-packages/redis:python3-redis
 	test/e2e/testdata/clients/install.sh
 	command -v weed || [ -x bin/seaweedfs/bin/weed ] || micromamba create -y -q -p $(CURDIR)/bin/seaweedfs -c conda-forge seaweedfs
+	PATH="$$PATH:$(CURDIR)/bin/seaweedfs/bin" test/scripts/backup/with-s3.sh $(GO) test -count=1 ./fleet/archive/s3
 	PATH="$$PATH:$(CURDIR)/bin/seaweedfs/bin" AFLOAT_E2E_PROGRAMS=$(CURDIR)/bin \
 		$(TEST) -timeout 4h -tags bug_scripts -parallel $(AT_ONCE) -run '^TestBugScripts$$/$(value ONLY)' -v ./test/e2e
 

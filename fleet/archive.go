@@ -360,8 +360,8 @@ func (a *archiver) describe(ctx context.Context, at *instant, dir *Directory, la
 		return nil, err
 	}
 	next := &timeline.Cut{
-		Time: at.time.UTC(), Oldest: a.floor.Load(), Cluster: dir.Cluster, ClusterID: dir.ClusterID, Backend: last.Backend, Programs: at.programs,
-		Log: log, Keys: a.keys, Renewal: last.Renewal,
+		Time: at.time.UTC(), Oldest: a.floor.Load(), Cluster: dir.Cluster, ClusterID: dir.ClusterID, Backend: last.Backend,
+		Programs: at.programs, OnProbation: at.onProbation, Log: log, Keys: a.keys, Renewal: last.Renewal,
 	}
 	next.Renewal.Backlog += bytes + cutBacklogBytes
 	for _, l := range copies {

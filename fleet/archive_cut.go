@@ -42,8 +42,8 @@ type instant struct {
 	absent map[afloat.HostID]error
 	late   bool
 	// programs names the programs of the hosts that serve an application group and are not on probation, in which a new
-	// build's state is not yet trusted.
-	programs []string
+	// build's state is not yet trusted. onProbation names the other programs that hold such a group.
+	programs, onProbation []string
 	// took is how long the hosts took to pause.
 	took time.Duration
 }
@@ -95,6 +95,8 @@ func (c *Client) pauseFleet(ctx context.Context, hosts []Host, limit time.Durati
 		at.add(h.ID, replies[i], errs[i])
 	}
 	slices.Sort(at.programs)
+	at.onProbation = slices.DeleteFunc(at.onProbation, func(program string) bool { return slices.Contains(at.programs, program) })
+	slices.Sort(at.onProbation)
 	return at
 }
 
@@ -125,8 +127,13 @@ func (at *instant) add(host afloat.HostID, reply pausedHost, err error) {
 		if at.ends[end.Group] == nil {
 			at.ends[end.Group] = map[afloat.HostID]*afloat.LogEnd{}
 		}
-		if at.ends[end.Group][host] = end; end.Trusted && end.Group != DirectoryGroup && !slices.Contains(at.programs, reply.Program) {
-			at.programs = append(at.programs, reply.Program)
+		at.ends[end.Group][host] = end
+		named := &at.onProbation
+		if end.Trusted {
+			named = &at.programs
+		}
+		if end.Group != DirectoryGroup && !slices.Contains(*named, reply.Program) {
+			*named = append(*named, reply.Program)
 		}
 	}
 }

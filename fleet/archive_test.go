@@ -376,12 +376,13 @@ func TestAnArchiveIsPrunedByAgeAndAFenceEndsIt(t *testing.T) {
 			_, err := timeline.ReadCut(live.ctx, store, first.Number)
 			return errors.Is(err, timeline.ErrDamaged)
 		})
-		stopWriting()
 		live.must(timeline.Fence(live.ctx, store, first))
 		last, err := timeline.Newest(live.ctx, store, first)
 		live.must(err)
+		live.mustFail(a.awaitEnd(), timeline.ErrFenced)
+		live.must(live.Unfence(live.ctx)) // The writer waits for its last answer.
+		stopWriting()
 		live.mustFail(live.Archive(live.ctx, store, ArchiveOptions{}), timeline.ErrFenced)
-		_ = a.stop() // It may not have met the fence yet.
 		summary, err := timeline.Check(live.ctx, store, nil)
 		if live.must(err); !summary.Fenced || summary.Last.Hash != last.Hash || summary.First.Number <= first.Number {
 			t.Fatalf("after the fence behind %s, the archive is %+v", last, summary)

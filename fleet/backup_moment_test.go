@@ -77,7 +77,7 @@ func TestABackupWithCutsIsOneMomentForAClientThatWritesToGroupsInTurn(t *testing
 	testenv.Run(t, func(t *testing.T) {
 		const groups = 6
 		live := startFleetWithCuts(t, groups)
-		acknowledged, stopWriting := live.passToken(groups)
+		acknowledged, stopWriting := live.passTokenEvery(groups, time.Millisecond)
 		defer stopWriting()
 		client := live.newClient(ClientOptions{})
 		client.http.Transport = unevenLinks{client.http.Transport}

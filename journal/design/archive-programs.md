@@ -14,6 +14,8 @@ The code is in `fleet/archive/timeline/programs.go`. [The bug](../bugs/fleet/fle
 
 The chosen rule lets a new build apply log that only the old one ran, in groups that the rollout had not reached. A build that the manual allows computes that log alike, since it runs beside the old one. The second renewal, when the old build has gone, ends even that. It also replaces snapshots that a faulty build wrote before it was rolled back.
 
+A build's time on probation counts once it has passed, since it applied that log and was compared. A wrong guess was that only serving should count: the first snapshots then began after the soak, and every large fleet's rollout outran them.
+
 A host that misses a cut, and is the only one on its build, counts as that build going and coming. That costs snapshots, and no correctness.
 
 A released program takes an empty list of programs for permission, so the refusal is made by its caller.

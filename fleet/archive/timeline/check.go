@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -73,7 +74,13 @@ func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, er
 		return nil
 	})
 	if err == nil {
-		err = readAhead(ctx, len(parts), func(ctx context.Context, i int) ([]byte, error) { return readStored(ctx, store, parts[i]) }, func([]byte) error { return nil })
+		err = readAhead(ctx, len(parts), func(ctx context.Context, i int) ([]byte, error) {
+			data, err := readStored(ctx, store, parts[i])
+			if errors.Is(err, fs.ErrNotExist) && wasPruned(ctx, store, last, parts[i].Object) {
+				return nil, nil
+			}
+			return data, err
+		}, func([]byte) error { return nil })
 	}
 	if s.Fenced = last.Fence; err != nil {
 		return s, err
@@ -87,6 +94,15 @@ func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, er
 		return s, nil
 	}
 	return s, err
+}
+
+// wasPruned reports whether the archive, which ended with known when a check began, has since let an object expire.
+func wasPruned(ctx context.Context, store Store, known *Cut, o Object) bool {
+	end, err := End(ctx, store, known)
+	if err == nil {
+		end, err = ReadCut(ctx, store, end.Oldest)
+	}
+	return err == nil && o.After < end.needsAfter()
 }
 
 func (s *Summary) countObject(p part) {

@@ -1,11 +1,14 @@
 package timeline
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
+	"sync"
 	"testing"
 )
 
@@ -92,4 +95,31 @@ func TestPruningDeletesOnlyNamesThatAnArchiverWrites(t *testing.T) {
 			t.Errorf("after pruning, %s gives %v", name, err)
 		}
 	}
+}
+
+// interrupted is a store that calls meanwhile before it reads any data object.
+type interrupted struct {
+	Store
+	meanwhile func()
+}
+
+func (s interrupted) Read(ctx context.Context, name string) ([]byte, error) {
+	if strings.HasPrefix(name, dataFolder) {
+		s.meanwhile()
+	}
+	return s.Store.Read(ctx, name)
+}
+
+func TestACheckThatOutlastsAPruningFindsNoDamage(t *testing.T) {
+	w := newWriter(t)
+	w.cut(true)
+	w.cut(false)
+	last := w.cut(true)
+	_, err := Check(t.Context(), interrupted{w.store, sync.OnceFunc(func() {
+		w.floor = last.Number
+		if err := Prune(t.Context(), w.store, w.cut(false)); err != nil {
+			t.Error(err)
+		}
+	})}, nil)
+	check(t, err)
 }

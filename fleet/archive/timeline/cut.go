@@ -55,7 +55,9 @@ type Cut struct {
 	// Programs has the release and build of each program that was serving, and had been verified if it was new. Only
 	// those programs are known to compute the fleet's state correctly.
 	Programs []string `json:"programs,omitempty"`
-	// ServingSince has, for each of those programs, the first of the cuts in a row at which it served. ProgramsSince is
+	// OnProbation has the other programs that were applying the log, but were not verified yet.
+	OnProbation []string `json:"on_probation,omitempty"`
+	// ServingSince has, for each of all those programs, the first of the cuts in a row at which it ran. ProgramsSince is
 	// the last cut at which a program came or went. Version 0.1.0 wrote neither: see [Trace].
 	ServingSince  map[string]uint64 `json:"serving_since,omitempty"`
 	ProgramsSince uint64            `json:"programs_since,omitempty"`

@@ -10,8 +10,8 @@ import (
 
 // This file decides which programs may apply a group's log. Two builds can differ on the same entry without any fault:
 // a later one may have dropped a switch, a level or an old form of its data. A live replica can be compared with its
-// peers, and a restore cannot. So a program may apply only log that was written while it served: it must have served at
-// every cut from the group's snapshot on. See journal/design/archive-programs.md.
+// peers, and a restore cannot. So a program may apply only log that was written while it served: it must have run at
+// every cut from the group's snapshot on, and have passed its probation by the last. See journal/design/archive-programs.md.
 
 // ErrNoProgram means that no single program has served for all of the log that a cut needs.
 var ErrNoProgram = errors.New("no one build served from its snapshots on, and another may compute a wrong state from that log")
@@ -22,13 +22,13 @@ func (c *Cut) trackPrograms(last *Cut) {
 		last = new(Cut)
 	}
 	c.ServingSince, c.ProgramsSince = map[string]uint64{}, last.ProgramsSince
-	for _, program := range c.Programs {
+	for _, program := range slices.Concat(c.Programs, c.OnProbation) {
 		if c.ServingSince[program] = last.ServingSince[program]; c.ServingSince[program] == 0 {
 			c.ServingSince[program] = c.Number
 		}
 	}
 	if len(c.Programs) == 0 { // Such a cut has no new log, since only a trusted replica gives any.
-		c.ServingSince = last.ServingSince
+		c.ServingSince, c.OnProbation = last.ServingSince, last.OnProbation
 	}
 	if c.ProgramsSince == 0 || !maps.Equal(c.ServingSince, last.ServingSince) {
 		c.ProgramsSince = c.Number
@@ -73,7 +73,7 @@ func (c *Cut) traceFrom(last *Cut) {
 // none. If the archive names no program at all, the list is empty and any may run.
 func (c *Cut) servedSince(number uint64) (programs []string, ok bool) {
 	for program, since := range c.ServingSince {
-		if since <= number && (len(c.Programs) == 0 || slices.Contains(c.Programs, program)) {
+		if since <= number && !slices.Contains(c.OnProbation, program) && (len(c.Programs) == 0 || slices.Contains(c.Programs, program)) {
 			programs = append(programs, program)
 		}
 	}

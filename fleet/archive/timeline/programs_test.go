@@ -84,3 +84,15 @@ func TestOnlyAProgramThatServedSinceTheSnapshotIsGivenTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotsFromAProgramsProbationServeItOnceItHasPassed(t *testing.T) {
+	w := newWriter(t)
+	w.programs, w.onProbation = []string{"A"}, []string{"B"}
+	w.cut(false)
+	soaking := w.cut(true)
+	w.programs, w.onProbation = []string{"B"}, nil
+	passed := w.cut(false)
+	if got := w.restorers(t.TempDir(), soaking.Number) + w.restorers(t.TempDir(), passed.Number); got != "AB" || !passed.Restorable() {
+		t.Errorf("the two cuts go to %q", got)
+	}
+}

@@ -69,9 +69,9 @@ type writer struct {
 	sealer archive.Sealer
 	last   *Cut
 	// skip, unless 0, is an entry that is left out.
-	skip     uint64
-	floor    uint64
-	programs []string
+	skip                  uint64
+	floor                 uint64
+	programs, onProbation []string
 	// clock is how far the times of new cuts are off.
 	clock time.Duration
 }
@@ -103,7 +103,7 @@ func (w *writer) cut(withSnapshot bool) *Cut {
 			check(w.t, log.AddEntries(ctx, 1, backend.AppendEntry(nil, &backend.Entry{Index: g.Index, Term: 1, Level: backend.FirstLevel, Data: []byte(dataOf(g.Index))})))
 		}
 	}
-	c := &Cut{Time: time.Unix(int64(n), 0).Add(w.clock), Oldest: w.floor, Programs: w.programs, Groups: []Group{g}}
+	c := &Cut{Time: time.Unix(int64(n), 0).Add(w.clock), Oldest: w.floor, Programs: w.programs, OnProbation: w.onProbation, Groups: []Group{g}}
 	if w.sealer != nil {
 		c.Keys = w.sealer.Keys()
 	}
