@@ -181,21 +181,22 @@ func TestARetryThatIsRefusedIsNotCalledNotApplied(t *testing.T) {
 	})
 }
 
-func TestADatedIDNeverRunsTwice(t *testing.T) {
-	for _, ahead := range []time.Duration{-50 * time.Minute, 0, 29 * time.Minute} {
-		t.Run(ahead.String(), func(t *testing.T) {
+func TestAnExpiringIDNeverRunsTwiceThoughKeepIDsIsRaised(t *testing.T) {
+	for _, life := range []time.Duration{10 * time.Minute, time.Hour, 89 * time.Minute} {
+		t.Run(life.String(), func(t *testing.T) {
 			forEachSkew(t, func(t *testing.T, d desk, host *frozenHost, client *Client) {
-				made := d.fleet.now.Add(ahead)
+				expires := d.fleet.now.Add(life)
 				for range 40 {
-					got, err := d.run.Do(t.Context(), client, "key", DatedID("rent", made), []Step{countA, scan})
-					if tooOld := d.fleet.now.Sub(made) > d.KeepIDs; tooOld != errors.Is(err, afloat.ErrTooOld) || !tooOld && got != "a=1 " {
-						t.Fatalf("%v after its date, the id gives %q, %v", d.fleet.now.Sub(made), got, err)
+					got, err := d.run.Do(t.Context(), client, "key", ExpiringID("rent", expires), []Step{countA, scan})
+					if tooOld := !d.fleet.now.Before(expires); tooOld != errors.Is(err, afloat.ErrTooOld) || !tooOld && got != "a=1 " {
+						t.Fatalf("%v after it expires, the id gives %q, %v", d.fleet.now.Sub(expires), got, err)
 					}
+					d.KeepIDs = 24 * time.Hour
 					time.Sleep(5 * time.Minute)
 					d.Advance(5 * time.Minute)
 				}
 				host.thawEverySecond(d)
-				d.want(DatedID("early", d.fleet.now.Add(d.KeepIDs)), "", afloat.ErrInvalid, countA)
+				d.want(ExpiringID("early", d.fleet.now.Add(2*d.KeepIDs)), "", afloat.ErrInvalid, countA)
 				d.want("2", "a=1 ", nil, scan)
 			})
 		})

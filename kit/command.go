@@ -136,7 +136,7 @@ func (c *Command[C, R]) Since(level uint16) *Command[C, R] {
 // a new one. An attempt that is delayed on its way, as by a frozen host, is refused after 30 seconds, so it cannot
 // run after its id has been forgotten. Do gives up after an hour, or after half of KeepIDs if that is less.
 //
-// A call that comes later than KeepIDs after the first runs the command again, unless the id is from [DatedID].
+// A call that comes later than KeepIDs after the first runs the command again, unless the id is from [ExpiringID].
 func (c *Command[C, R]) Do(ctx context.Context, client *Client, key, id string, command C) (result R, err error) {
 	return c.do(ctx, client, key, id, command, nil)
 }
@@ -160,20 +160,20 @@ func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, 
 		return result, err
 	}
 	call.Payload, call.Keep = traced(ctx, call.Payload), min(call.Keep+limit, state.MaxKeep)
-	mayHaveRun, date := false, c.service.dateOf(id)
+	mayHaveRun, life := false, c.service.lifetimeOf(id)
 	return c.results.decodeResult(client.atKey(ctx, slots, key, afloat.ErrUnknown, func(to destination) ([]byte, error) {
 		group, now := to.group, time.Now()
 		if now.Round(0).Sub(began) > limit { // The context does not count the time for which this machine was suspended.
 			return nil, fmt.Errorf("the call has lasted for %v: %w", limit, afloat.ErrUnknown)
 		}
-		call.Until = max(call.Until, date.bound(client.clocks.until(group, now, limit)))
+		call.Until = max(call.Until, life.bound(client.clocks.until(group, now, limit)))
 		answer, err := client.laneTo(laneID{group, c.level, at != nil}, slots).write(ctx, call.Command(slots), to.generation)
 		if at != nil {
 			*at = Position{group, answer.Index}
 		}
 		if outcome, refusal := state.Outcome(answer.Data, err); errors.Is(refusal, state.ErrLate) {
 			client.clocks.heard(group, state.TimeIn(outcome))
-			if err := date.check(state.TimeIn(outcome)); err != nil {
+			if err := life.check(state.TimeIn(outcome)); err != nil {
 				return nil, err
 			}
 		} else if mayHaveRun && errors.Is(err, afloat.ErrNotApplied) {

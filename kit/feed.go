@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -72,9 +71,10 @@ func (f *Feed[E]) Publish(tx *Tx, event E) {
 // nothing.
 func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, handle func([]Event[E]) error) error {
 	slots, err := client.groups.Map(ctx)
-	if err == nil {
-		err = f.enrol(ctx, client, slots, consumer)
+	if err != nil {
+		return err
 	}
+	isNew, err := f.enrol(ctx, client, slots, consumer)
 	if err != nil {
 		return err
 	}
@@ -92,6 +92,7 @@ func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, h
 		}
 		return err
 	}
+	shared := &hands{holding: map[afloat.GroupID]bool{}, skipped: map[afloat.GroupID]uint64{}}
 	var followed sync.Map // afloat.GroupID to the channel that tells its follower of news
 	var follow func(afloat.GroupID) chan struct{}
 	follow = func(group afloat.GroupID) chan struct{} {
@@ -99,7 +100,7 @@ func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, h
 		news := found.(chan struct{}) //nolint:forcetypeassert // nothing else is put there
 		if !known {
 			all.Go(func() error {
-				return followGroup(ctx, f.cursorIn(client, slots, group, consumer), news, follow, inTurn)
+				return followGroup(ctx, f.cursorIn(client, slots, group, consumer), isNew, shared, news, follow, inTurn)
 			})
 		}
 		return news
@@ -127,7 +128,7 @@ var errEnrolled = errors.New("the consumer has a cursor")
 // groups has a cursor for it. Once it is enrolled, it is owed every event of any group that has no cursor for it, such
 // as a group that a split adds. So it is told if such a group has dropped events, and no cursor needs to move with a
 // slot.
-func (f *Feed[E]) enrol(ctx context.Context, client *Client, slots route.Map, consumer string) error {
+func (f *Feed[E]) enrol(ctx context.Context, client *Client, slots route.Map, consumer string) (isNew bool, _ error) {
 	all, asking := errgroup.WithContext(ctx)
 	for group := range afloat.GroupID(slots.Founded) {
 		all.Go(func() error {
@@ -140,38 +141,11 @@ func (f *Feed[E]) enrol(ctx context.Context, client *Client, slots route.Map, co
 	}
 	switch err := all.Wait(); {
 	case errors.Is(err, errEnrolled):
-		return nil
+		return false, nil
 	case err != nil:
-		return err
+		return false, err
 	}
-	return f.Skip(ctx, client, consumer)
-}
-
-// await returns once the consumer has handled or skipped the events in other groups that must come before those in u,
-// which keeps a key's events in order across a move. met has, for each group, the highest event that needs no waiting.
-func (c *cursor) await(ctx context.Context, u state.Unread, met map[afloat.GroupID]uint64) (hasPaused bool, _ error) {
-	for waits, pause := slices.Clone(u.Waits), minPoll; len(waits) > 0; {
-		wait, other := waits[0], *c
-		if other.group = wait.Group; wait.Group == c.group || met[wait.Group] >= wait.Number {
-			waits = waits[1:]
-			continue
-		}
-		giver, err := other.next(ctx)
-		// After a forced recovery, the giver may have lost the awaited events, and given their numbers to new ones, which
-		// may be waiting for these. Every event that is really awaited is no later than these.
-		if err == nil && giver.After < wait.Number && len(giver.Events) > 0 && giver.Events[0].Time <= u.Events[0].Time {
-			hasPaused, err = true, rest(ctx, &pause)
-		} else if met[wait.Group] = wait.Number; err == nil && giver.Lost > 0 {
-			// The consumer skips the awaited events. So it has not waited for those that come before them, in yet other groups.
-			var earlier []state.Wait
-			earlier, err = other.waitsBefore(ctx, min(wait.Number, giver.After+1))
-			waits = append(waits, earlier...)
-		}
-		if err != nil {
-			return hasPaused, err
-		}
-	}
-	return hasPaused, nil
+	return true, f.Skip(ctx, client, consumer)
 }
 
 // rest sleeps for *pause, and then doubles *pause, up to maxPoll.
@@ -194,11 +168,19 @@ func (c *cursor) awaitNews(ctx context.Context, news <-chan struct{}, pause *tim
 	return ctx.Err()
 }
 
-// followGroup follows one group's part of a feed, and calls follow for each group that has taken slots from it.
-func followGroup[E any](ctx context.Context, c *cursor, news <-chan struct{}, follow func(afloat.GroupID) chan struct{}, handle func([]Event[E]) error) error {
-	met := map[afloat.GroupID]uint64{}
+// followGroup follows one group's part of a feed, and calls follow for each group that has taken slots from it. isNew
+// means that the consumer has just been enrolled.
+func followGroup[E any](ctx context.Context, c *cursor, isNew bool, shared *hands,
+	news <-chan struct{}, follow func(afloat.GroupID) chan struct{}, handle func([]Event[E]) error,
+) error {
+	before := order{shared, map[afloat.GroupID]uint64{}}
 	for pause := minPoll; ; {
 		u, err := c.next(ctx)
+		if isNew && !u.New && errors.Is(err, ErrFellBehind) { // The feed has filled up since the consumer was enrolled.
+			if err = c.pardon(ctx); err == nil {
+				continue
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -206,22 +188,25 @@ func followGroup[E any](ctx context.Context, c *cursor, news <-chan struct{}, fo
 			follow(taker)
 		}
 		if len(u.Events) == 0 {
+			isNew = false
 			if err := c.awaitNews(ctx, news, &pause); err != nil {
 				return err
 			}
 			continue
 		}
-		if hasPaused, err := c.await(ctx, u, met); err != nil {
+		if hasPaused, err := before.await(ctx, c, u); err != nil {
 			return err
-		} else if hasPaused { // Those events may be far from the oldest by now.
+		} else if hasPaused || !shared.take(c.group, u.After) { // Those events may have been dropped by now.
 			continue
 		}
+		isNew = false
 		if err := c.usePardon(ctx, u); err != nil {
 			return err
 		}
 		if pause, err = minPoll, handleUnread(ctx, c, u, handle); err != nil {
 			return err
 		}
+		shared.release(c.group)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -234,6 +235,58 @@ func TestAConsumerCanStartAndSkipInAFeedThatKeepsDroppingEvents(t *testing.T) {
 			}
 		}
 	})
+}
+
+// busyReads is a way to the groups on which each read takes a random time, and an event is published meanwhile.
+type busyReads struct {
+	*memoryFleet
+	publish func()
+}
+
+func (s busyReads) Read(ctx context.Context, group afloat.GroupID, query []byte) ([]byte, error) {
+	time.Sleep(rand.N(5 * time.Millisecond))
+	result, err := s.memoryFleet.Read(ctx, group, query)
+	s.publish()
+	time.Sleep(rand.N(5 * time.Millisecond))
+	return result, err
+}
+
+// The giver's feed keeps dropping events, among them those of the key that has moved.
+func TestANewConsumerOfAFullFeedGetsAMovedKeysEventsInOrder(t *testing.T) {
+	for before := range 40 {
+		synctest.Test(t, func(t *testing.T) {
+			d := newStepped(t, newScripted(1, 0))
+			check(t, d.events.Retain(t.Context(), d.Client(), 2000))
+			m, client := d.moveOf("key"), d.Client()
+			var ids atomic.Int64
+			publish := func(key string, n int) {
+				must(d.scripted.run.Do(t.Context(), client, key, fmt.Sprintf("%05d", ids.Add(1)), []Step{{"publish", "", n}}))
+			}
+			busy := func() { publish(keyIn(m.From, sandboxGroups), 0) }
+			busy()
+			publish("key", 1)
+			d.move(m)
+			publish("key", 2)
+			for range 90 + before {
+				busy()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			var got []int
+			err := d.events.Follow(ctx, &Client{groups: busyReads{d.fleet, busy}}, "warehouse", func(events []Event[int]) error {
+				time.Sleep(10 * time.Millisecond)
+				for _, e := range events {
+					if e.Key == "key" {
+						got = append(got, e.Value)
+					}
+				}
+				return nil
+			})
+			if !errors.Is(err, context.DeadlineExceeded) || !slices.IsSorted(got) || !slices.Contains(got, 2) {
+				t.Errorf("after %d more events, the consumer gets %v, %v", before, got, err)
+			}
+		})
+	}
 }
 
 func TestTwoGroupsFeedsDoNotWaitForEachOtherAfterTheGiverHasLostEvents(t *testing.T) {

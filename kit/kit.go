@@ -59,7 +59,7 @@ type Service struct {
 	Level, MinLevel uint16
 	// KeepIDs is the minimum time for which a command's idempotency key and result are remembered. They may stay for
 	// twice as long. The default is 24 hours, and the lowest allowed value is a minute. The value is sent with each
-	// command, so any build may change it. See [DatedID] for retries that come later.
+	// command, so any build may change it. See [ExpiringID] for retries that come later.
 	KeepIDs time.Duration
 
 	tables, feeds map[string]struct{}

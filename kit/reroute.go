@@ -54,7 +54,7 @@ func unlessMoved[R any](ctx context.Context, c *Client, slots route.Map, to dest
 	defer cancel(nil)
 	watch := time.AfterFunc(silence, func() {
 		for ; ctx.Err() == nil; _ = sleep(ctx, silence) {
-			found := c.scout.Moves(context.WithoutCancel(ctx), c.groups, slots, to.group)
+			found := c.scout.Moves(context.WithoutCancel(ctx), c.groups, slots)
 			if c.learn(found.Merge).generation != to.generation {
 				cancel(errRerouted)
 			}

@@ -2,6 +2,7 @@ package kit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/state"
 )
 
-// outage is a way to the groups on which one of them has no quorum, and perhaps no replica either.
+// outage is a way to the groups on which one of them has no quorum, and at most a replica that lags.
 type outage struct {
 	*memoryFleet
 	down       afloat.GroupID
@@ -42,12 +43,30 @@ func (o outage) Read(ctx context.Context, group afloat.GroupID, query []byte) ([
 }
 
 func (o outage) Peek(ctx context.Context, group afloat.GroupID, minIndex uint64, query []byte) (afloat.Result, error) {
-	if !o.hasReplica {
-		if err := o.reach(ctx, group); err != nil {
-			return afloat.Result{}, err
-		}
+	if group == o.down && o.hasReplica {
+		return afloat.Result{Data: []byte{0}}, nil // It knows of no move.
+	} else if err := o.reach(ctx, group); err != nil {
+		return afloat.Result{}, err
 	}
 	return o.memoryFleet.Peek(ctx, group, minIndex, query)
+}
+
+func TestAConsumerThatIsPastAMoveDoesNotNeedTheGiver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, w := newStepped(t, newScripted(1, 0)), newWarehouse()
+		d.publish(1)
+		m := d.moveOf("key")
+		d.move(m)
+		d.publish(2)
+		w.want(d.desk, 1, 2)
+		d.publish(3)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := d.events.Follow(ctx, &Client{groups: outage{d.fleet, m.From, false}}, "warehouse", func([]Event[int]) error { return errNo })
+		if !errors.Is(err, errNo) {
+			t.Fatalf("the consumer gets %v", err)
+		}
+	})
 }
 
 func TestAKeyThatHasMovedDoesNotNeedItsEarlierGroup(t *testing.T) {

@@ -126,8 +126,8 @@ func storableFields(t reflect.Type, names map[string]bool, outer []reflect.Type,
 			err = storableFields(inner, names, append(slices.Clip(outer), inner), seen)
 		case names[name]:
 			err = fmt.Errorf("the field %s of %v has the same stored name as another in %v", f.Name, t, outer[0])
-		case slices.Contains(options[1:], "omitzero") && mayOmitData(inner):
-			err = fmt.Errorf("the field %s of %v is tagged omitzero, and its IsZero method need not look at all of its fields", f.Name, t)
+		case slices.Contains(options[1:], "omitzero") && mayOmitData(f.Type):
+			err = fmt.Errorf("the field %s of %v is tagged omitzero, which would drop all that its IsZero method calls zero; use a pointer with omitempty", f.Name, t)
 		default:
 			names[name], err = true, storable(f.Type, seen)
 		}
@@ -145,11 +145,12 @@ func pointee(t reflect.Type) reflect.Type {
 	return t
 }
 
-// mayOmitData reports whether omitzero could leave out a value that holds something, such as the currency of an amount
-// of 0.
+// mayOmitData reports whether omitzero could leave out a value that holds something, because the library trusts an
+// IsZero method. That may ignore the currency of an amount of 0, and it takes a pointer to 0 for nil.
 func mayOmitData(t reflect.Type) bool {
-	own, _ := encodesItself(t)
-	return !own && t.Kind() == reflect.Struct && t.NumField() > 1 && has(t, reflect.TypeFor[interface{ IsZero() bool }]())
+	inner := pointee(t)
+	isScalar := reflect.Zero(t).CanInt() || reflect.Zero(t).CanUint() || reflect.Zero(t).CanFloat() || t.Kind() == reflect.String
+	return has(inner, reflect.TypeFor[interface{ IsZero() bool }]()) && inner != reflect.TypeFor[time.Time]() && !isScalar
 }
 
 // distinctKeys fails if two different keys of a map could have the same encoding, since only one would come back.

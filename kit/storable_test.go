@@ -27,11 +27,13 @@ type (
 		time.Time
 		Paid bool
 	}
+	Units  int64
 	Day    struct{ time.Time }
 	ledger struct{ Cents int64 }
 	Chain  struct{ *Chain }
 )
 
+func (u Units) IsZero() bool { return u == 0 }
 func (m Money) IsZero() bool { return m.Units == 0 }
 
 func (r Receipt) MarshalBinary() ([]byte, error) {
@@ -76,6 +78,12 @@ func TestATypeThatWouldLoseAFieldCannotBeDeclared(t *testing.T) {
 			A int64
 			B int64 `json:"A"`
 		}
+		noLimit struct {
+			Limit *Units `cbor:",omitzero"`
+		}
+		unpaid struct {
+			Receipt Receipt `cbor:",omitzero"`
+		}
 		zeroEuros struct {
 			Price Money `cbor:",omitzero"`
 		}
@@ -83,6 +91,7 @@ func TestATypeThatWouldLoseAFieldCannotBeDeclared(t *testing.T) {
 	for name, is := range map[string]bool{
 		"hidden": isStorable[hidden](), "dated": isStorable[dated](), "datedWithin": isStorable[datedWithin](), "maybeDated": isStorable[maybeDated](),
 		"twoDates": isStorable[twoDates](), "twoEmbedded": isStorable[twoEmbedded](), "shadowed": isStorable[[]shadowed](), "renamed": isStorable[renamed](),
+		"noLimit": isStorable[noLimit](), "unpaid": isStorable[unpaid](),
 		"zeroEuros": isStorable[zeroEuros](), "Chain": isStorable[Chain](), "shouted": isStorable[shouted](), "byTime": isStorable[map[time.Time]int64](),
 	} {
 		if is {
@@ -95,6 +104,8 @@ func TestATypeThatWouldLoseAFieldCannotBeDeclared(t *testing.T) {
 			Held  int64     `cbor:"Held"      json:"-"`
 			Until time.Time `cbor:",omitzero"`
 			Price Money
+			Fee   Units  `cbor:",omitzero"`
+			Limit *Units `cbor:",omitempty"`
 		}
 		tree struct{ Branches []tree }
 	)

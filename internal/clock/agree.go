@@ -61,8 +61,8 @@ func (t tally) sortedWalls() []time.Time {
 	return walls
 }
 
-// carried returns the time that most hosts carry, or the zero time if none does. The wall clocks break a tie. A carried
-// time counts only if a second clock confirms it, since a monotonic clock can be wrong too.
+// carried returns the time that most hosts carry, or the zero time if none does. The wall clocks break a tie. A monotonic
+// clock can be wrong too, so a carried time that no second clock confirms counts only as a last resort.
 func (t tally) carried() (time.Time, error) {
 	var best []time.Time
 	var most support
@@ -79,13 +79,26 @@ func (t tally) carried() (time.Time, error) {
 		}
 	}
 	if len(best) == 0 {
-		return time.Time{}, nil
+		return t.unconfirmed(), nil
 	}
 	slices.SortFunc(best, time.Time.Compare)
 	if apart := best[len(best)-1].Sub(best[0]); apart > 2*t.tolerance {
 		return time.Time{}, errApart(apart)
 	}
 	return best[(len(best)-1)/2], nil
+}
+
+// unconfirmed returns the latest carried time that is before the wall clocks', or the zero time. Either the wall clocks
+// have jumped ahead together, or that host's monotonic clock has stood still. The earlier time fires no timer early, and
+// the wall clocks can still win later.
+func (t tally) unconfirmed() (latest time.Time) {
+	walls := t.sortedWalls()
+	for _, host := range t.hosts {
+		if host.Carried.After(latest) && host.Carried.Before(walls[(len(walls)-1)/2]) {
+			latest = host.Carried
+		}
+	}
+	return latest
 }
 
 // follow returns the median of the wall clocks, if that is near the carried time, and otherwise the carried time. Of an

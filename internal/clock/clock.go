@@ -74,6 +74,8 @@ type Host struct {
 	seed    maphash.Seed
 	// isKeeping is set once the goroutine that renews the time has been started.
 	isKeeping atomic.Bool
+	// troubled tells that goroutine that Status has something to say, and must soon be brought up to date.
+	troubled chan struct{}
 
 	mu    sync.Mutex
 	peers map[backend.HostID]*peer
@@ -90,7 +92,7 @@ type Host struct {
 func NewHost(o Options) *Host {
 	return &Host{
 		options: o, timeout: o.ElectionTimeout, start: time.Now(), seed: maphash.MakeSeed(),
-		peers: map[backend.HostID]*peer{}, news: make(chan struct{}),
+		peers: map[backend.HostID]*peer{}, news: make(chan struct{}), troubled: make(chan struct{}, 1),
 	}
 }
 
@@ -153,13 +155,18 @@ func (h *Host) keep() {
 		if len(panel) == 0 {
 			pause = h.timeout
 		} else if err != nil {
-			pause, retry = retry, min(2*retry, 8*h.timeout)
+			pause, retry = retry, min(2*retry, 4*h.timeout)
 		} else if retry = h.timeout; h.Status() != (status.Clocks{}) {
 			pause = 2 * h.timeout // Status should soon show that the clocks have been put right.
+		}
+		troubled := h.troubled
+		if pause != renewal {
+			troubled = nil
 		}
 		select {
 		case <-h.options.Stopped:
 			return
+		case <-troubled:
 		case <-time.After(pause):
 		}
 	}
@@ -187,10 +194,16 @@ func (h *Host) timeFor(voters []backend.HostID) (agreement, error) {
 		return agreement{h.options.Wall().Round(0).UTC(), h.now()}, nil
 	}
 	agreed, err := h.consult(asked, inquiry{soleVoter: len(voters) == 0, asksAll: len(voters) == 0 && len(h.options.Peers()) <= panelSize})
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	if err != nil {
-		h.mu.Lock()
-		defer h.mu.Unlock()
 		h.off.NoTime = err.Error()
+	}
+	if h.off != (status.Clocks{}) {
+		select {
+		case h.troubled <- struct{}{}:
+		default:
+		}
 	}
 	return agreed, err
 }
@@ -203,7 +216,7 @@ type inquiry struct {
 	hearsAll bool
 	// soleVoter lets this host do without any answer, if its own two clocks agree.
 	soleVoter bool
-	// asksAll means that the cluster has no host besides those that are asked.
+	// asksAll means that this host is a sole voter, and that the cluster has no host besides those that are asked.
 	asksAll bool
 }
 
@@ -218,7 +231,7 @@ func (h *Host) consult(asked []backend.HostID, q inquiry) (agreement, error) {
 		h.mu.Lock()
 		now, news := h.now(), h.news
 		deadline = cmp.Or(deadline, now+2*h.timeout)
-		answers, awaited := h.poll(asked, now)
+		answers, awaited := h.poll(asked, h.carried.time.IsZero() && !q.asksAll, now)
 		agreed, err := h.decide(answers, awaited, q, now)
 		h.mu.Unlock()
 		if err == nil || now >= deadline {
@@ -235,7 +248,7 @@ func (h *Host) consult(asked []backend.HostID, q inquiry) (agreement, error) {
 
 // poll returns what the clocks of this host and of some peers show now, as far as that is known, and asks the peers that
 // are due. awaited counts those that have not answered, and may yet.
-func (h *Host) poll(asked []backend.HostID, now time.Duration) (answers tally, awaited int) {
+func (h *Host) poll(asked []backend.HostID, needsCarrier bool, now time.Duration) (answers tally, awaited int) {
 	answers = tally{append(make([]Shown, 0, 1+len(asked)), h.own(now)), h.timeout}
 	wait := h.timeout
 	if h.carried.time.IsZero() { // This host's connections may be new, and it must not miss one that carries the time.
@@ -247,7 +260,8 @@ func (h *Host) poll(asked []backend.HostID, now time.Duration) (answers tally, a
 			p = new(peer)
 			h.peers[id] = p
 		}
-		if !known || now-p.askedAt > h.timeout {
+		// A peer that has left its last question unanswered is not waited for again, unless this host needs a carrier.
+		if !known || now-p.askedAt > h.timeout && (p.questionAt == p.askedAt || needsCarrier) {
 			p.askedSince = now
 		}
 		if !known || now-p.askedAt >= h.timeout/asksPerTimeout {
@@ -272,7 +286,7 @@ func (h *Host) decide(answers tally, awaited int, q inquiry, now time.Duration) 
 	switch {
 	case agreed.IsZero() && (awaited > 0 || heard < q.leastWalls): // A host that carries the time may yet answer.
 		return agreed, errTooFew
-	case heard == 1 && q.soleVoter && q.asksAll && h.carried.time.IsZero():
+	case heard == 1 && q.asksAll && h.carried.time.IsZero():
 		// This host is all that is left of its cluster, and its wall clock the only evidence. It does not carry that time.
 		h.off.NoTime = ""
 		return answers.hosts[0].Wall.UTC(), nil

@@ -171,9 +171,9 @@ func TestOnlyASoleVoterWhoseTwoClocksAgreeDoesWithoutOtherHosts(t *testing.T) {
 		c.stop(2)
 		_, alone := c.get(0).timeFor(nil)
 		_, cutOff := c.get(0).timeFor(c.othersOf(0))
-		c.setWalls(time.Hour, 0)
+		c.jumpMonotonic(0, time.Hour)
 		if _, wrong := c.get(0).timeFor(nil); alone != nil || cutOff == nil || wrong == nil {
-			t.Fatalf("a sole voter gets %v, one of three %v, and a sole voter with a wrong clock %v", alone, cutOff, wrong)
+			t.Fatalf("a sole voter gets %v, one of three %v, and a sole voter whose monotonic clock has raced %v", alone, cutOff, wrong)
 		}
 	})
 }
@@ -192,6 +192,49 @@ func TestASoleVoterThatIsAllThatIsLeftUsesItsWallClockButTeachesItToNobody(t *te
 			}
 		})
 	}
+}
+
+func TestHostsThatAreKnownToBeSilentDelayNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 6)
+		for id := 3; id < 6; id++ {
+			c.stop(id)
+		}
+		time.Sleep(5 * timeout)
+		c.wantAhead(0, "at first")
+		time.Sleep(5 * timeout)
+		began := time.Now()
+		if c.wantAhead(0, "after a pause"); time.Since(began) > timeout/10 {
+			t.Fatalf("the time has taken %v", time.Since(began))
+		}
+	})
+}
+
+func TestStatusSoonForgetsThatAHostHadNoTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.stop(1)
+		c.stop(2)
+		time.Sleep(2 * timeout)
+		_, err := c.get(0).timeFor(c.othersOf(0))
+		during := c.get(0).Status()
+		c.start(1)
+		if time.Sleep(8 * timeout); err == nil || during.NoTime == "" || c.get(0).Status().NoTime != "" {
+			t.Fatalf("after %v, status was %+v, and is %+v", err, during, c.get(0).Status())
+		}
+	})
+}
+
+func TestOneHostThatCarriesTheTimeOutweighsAJumpOfEveryWallClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.stop(1)
+		c.stop(2)
+		c.setWalls(200*time.Hour, 0, 1, 2)
+		time.Sleep(2 * timeout)
+		c.start(1)
+		c.wantAhead(0, "after a restart")
+	})
 }
 
 // Any wall clocks jump, for under an hour. Meanwhile one host at a time is down, restarts, or has its monotonic clock jump.

@@ -30,9 +30,16 @@ Such a host now uses its wall clock, as a cluster of one does, and `afloat group
 
 ## What no rule can mend
 
-- With nobody carrying the time, most wall clocks that are wrong look like a long blackout. The same holds if the only carrier's time is confirmed by no other clock, since its monotonic clock may have stood still.
+- With nobody carrying the time, most wall clocks that are wrong look like a long blackout.
+- If the only carrier's time is confirmed by no other clock, either its monotonic clock or all wall clocks are wrong. The earlier time is taken. So a jump ahead does no harm, but after a jump back, or a pause of that machine, the time lags for an hour.
 - Wall clocks that insist must win in the end, or a time that was wrong once would stay wrong for ever. The hour is a choice.
 - A sole voter that has restarted, and hears nobody, has one clock. It cannot tell whether the others are dead or cut off.
 - Two restarted hosts whose clocks disagree, beside a dead one, cannot know which is right.
 
 In a fleet of over seven hosts, each host asks a sample. If a whole zone's clocks are wrong at a cold start, some host's sample can have a wrong majority. That was reasoned, and not run.
+
+## What a tester of the fix found
+
+With half of the asked hosts dead, each payment after a quiet second waited an election timeout for them anew. A host that has left its last question unanswered is no longer waited for, except by one that carries no time.
+At first a carried time without a second clock did not count. With one host down, a jump of all wall clocks and one restart then lapsed a hold. Now it counts if it is the earlier one.
+And status said for up to a minute that timed writes were refused, after they worked again. A host now asks again every few seconds while status has anything to say.

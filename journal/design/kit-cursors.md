@@ -30,3 +30,6 @@ Two writers can draw one number. The loser gets `ErrIDReused`, reads the index a
 
 The first fix of the order let a consumer wait for a giver's cursor. With pardons in three groups, each waited for events that another would skip, and none used its pardon. Now skipped events are not awaited, but their own predecessors are, by a new query.
 The model then found a false `ErrFellBehind`: one goroutine read a cursor, another used the pardon, and the first found none. A consumer now reads the cursor again before it gives up.
+
+The model publishes nothing while its consumer runs, and so missed what a tester then found: after any move, most new consumers of a busy feed failed again. A taker's goroutine saw the giver's cursor behind the edge while the giver's goroutine was handling the oldest events.
+Reading that code showed the converse too: the taker could skip events that the giver's goroutine had just read. The goroutines of one `Follow` now settle that in memory (`kit/feed_order.go`), and `TestANewConsumerOfAFullFeedGetsAMovedKeysEventsInOrder` publishes during every read.

@@ -167,7 +167,9 @@ func (c *call[O, R]) attemptAt(now time.Time) {
 		return
 	}
 	c.open++
-	c.latest, c.sent = to, now
+	if c.latest, c.sent = to, now; c.round != nil {
+		to.wire.Ping() // A slow query must not pass for a silent host.
+	}
 }
 
 func (c *call[O, R]) overdue() error {

@@ -236,3 +236,18 @@ func TestARequestThatFailsAtSomeMembersIsTriedAtEachEvenIfItSeemsDown(t *testing
 		})
 	}
 }
+
+func TestARequestThatFailsAtTheOtherMembersDoesNotWaitLongForOneThatIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage()
+		s.newOwner(GroupOptions[string, int]{})
+		time.Sleep(time.Second)
+		first, ended := s.write(t.Context())
+		first.answer(refusal(FailedHere))
+		<-s.attempts // This member is frozen.
+		(<-s.attempts).answer(refusal(FailedHere))
+		if err := <-ended; !errors.Is(err, refusal(FailedHere)) {
+			t.Errorf("the call ended with %v", err)
+		}
+	})
+}

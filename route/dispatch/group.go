@@ -258,6 +258,10 @@ func (g *Group[O, R]) watch() {
 		switch why := c.overdue(); {
 		case why != nil:
 			c.expire(why)
+		case c.latest != nil && c.isSilentInRound(now):
+			if c.noteInRound(c.latest, true); !c.ended {
+				c.attempt()
+			}
 		case c.latest != nil && (c.latest == left || c.stranded(now)):
 			left = c.latest
 			c.move(now)

@@ -6,7 +6,8 @@ import (
 )
 
 // roundPatiences is how many times [Options.Patience] a round waits for a member that answers, but cannot serve yet.
-const roundPatiences = 8
+// silentPatiences is the same for a member that does not even answer a ping.
+const roundPatiences, silentPatiences = 8, 2
 
 // round is a call's visit to every member of its group, after one has failed it with [FailedHere]. It also visits the
 // members that are suspected of being down, since such a suspicion may be old, and that member the only one that can
@@ -28,6 +29,11 @@ func (c *call[O, R]) nextInRound() (next *Host[O, R]) {
 		}
 	}
 	return next
+}
+
+// isSilentInRound reports whether the member that has the call's round has given no sign of life for too long.
+func (c *call[O, R]) isSilentInRound(now time.Time) bool {
+	return c.round != nil && now.Sub(c.sent) > silentPatiences*c.group.options.Patience && c.latest.silentSince(c.sent)
 }
 
 // noteInRound records that an attempt has failed, and fails the call once every member has been tried. Unless the

@@ -11,4 +11,4 @@
 
 Captures are not replicated, so none of this needs a level.
 
-**The cost.** One small read for each page of a scan. A query that fails beside a frozen member waits for that member, for up to 16 s.
+**The cost.** One small read for each page of a scan. A query that fails beside a frozen member waits half a second for that member. At first it waited for the attempt's timeout, which a tester of the fix found: see `TestARequestThatFailsAtTheOtherMembersDoesNotWaitLongForOneThatIsSilent`.

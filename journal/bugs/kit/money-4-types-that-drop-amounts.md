@@ -8,6 +8,7 @@
 
 **The fix.** `kit/storable.go` follows the library's rules, and refuses every type of which it would drop a part. Reading the library showed more such types, which are refused too: a struct that embeds itself, equal numbers under `keyasint`,
 `omitzero` with an `IsZero` that ignores a field, a `MarshalBinary` without its inverse, and maps whose keys are times or pointers. No stored byte changes.
+A tester of the fix found more under `omitzero`: a pointer to an amount of 0 came back as nil, and so did a type with its own encoding and `IsZero`. Those are refused too.
 
 **The cost.** A program with such a type no longer starts. The changelog has the steps.
 

@@ -7,7 +7,8 @@
 **The cause.** An id was kept for `KeepIDs` and the life of one attempt, but a call makes new attempts for half of `KeepIDs`. And an id has no date, so a forgotten one looks new.
 
 **The fix.** The client asks the group to keep an id for the longest call too. A call now lasts an hour at most, so that the default's ids still take less disk than those of twice `KeepIDs`.
-`DatedID` puts a date into a caller's id, and the client caps every attempt's deadline at `KeepIDs` after it. The group already refuses late attempts, so neither fix needs a level, and both hold on hosts of 0.1.0.
+`ExpiringID` puts an end into a caller's id, and the client caps every attempt's deadline at it. The group already refuses late attempts, so neither fix needs a level, and both hold on hosts of 0.1.0.
+The first fix put the day of making into the id, and added the client's `KeepIDs`. A tester of that fix raised `KeepIDs` between a call and its retry, and paid twice.
 
 **What is left.** An id without a date still runs again after `KeepIDs`. Three ways to cover it were weighed:
 
@@ -17,4 +18,4 @@
 
 **The cost.** Ids are kept up to an hour longer. With a `KeepIDs` of under two hours, that is half as long again, and their disk can reach that of three times `KeepIDs`.
 
-**The tests.** `TestARetryThatBeginsWithinKeepIDsDoesNotRunHoweverLongItWaits` and `TestADatedIDNeverRunsTwice`. `TestAnIDWithoutADateDoesNotRunAgainAfterKeepIDs` is expected to fail.
+**The tests.** `TestARetryThatBeginsWithinKeepIDsDoesNotRunHoweverLongItWaits` and `TestAnExpiringIDNeverRunsTwiceThoughKeepIDsIsRaised`. `TestAnIDWithoutADateDoesNotRunAgainAfterKeepIDs` is expected to fail.

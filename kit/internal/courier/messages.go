@@ -232,7 +232,7 @@ func (c *Courier) deliver(to afloat.GroupID, lanes []*lane) {
 		if refusal, err := state.Outcome(result, err); errors.Is(err, state.ErrElsewhere) {
 			c.learn(func(known route.Moves) route.Moves { return move.Learn(known, to, refusal) })
 		} else if err != nil && ctx.Err() != nil && c.ctx.Err() == nil {
-			c.learn(c.scout.Moves(c.ctx, c.fleet, slots, to).Merge)
+			c.learn(c.scout.Moves(c.ctx, c.fleet, slots).Merge)
 		}
 		cut, err = state.Number(result, err)
 		return err

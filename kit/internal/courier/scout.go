@@ -16,8 +16,8 @@ import (
 const (
 	// scoutTime is how long a scout waits for one group's answer, and scoutsAtOnce how many groups it asks at a time.
 	scoutTime, scoutsAtOnce = time.Second, 16
-	// scoutGap is the least time between two inquiries after one group. No slot leaves a group while that is down, so
-	// a second inquiry only makes up for replicas that lagged.
+	// scoutGap is the least time between two inquiries. No slot leaves a group while that is down, so one is usually
+	// enough.
 	scoutGap = 30 * time.Second
 )
 
@@ -31,54 +31,46 @@ type Replicas interface {
 // earlier group refuses a request, and such a group refuses nothing. The zero Scout is ready, and safe for concurrent use.
 type Scout struct {
 	mu      sync.Mutex
-	askedAt map[afloat.GroupID]time.Time
+	askedAt time.Time
 }
 
-// Moves returns the moves that any replica of a silent group knows of, or else those that the other groups know of. It
-// returns none if it has asked recently. The reads are stale, so they need no quorum and wake no group. A move that is out
-// of date only costs a refusal.
-func (s *Scout) Moves(ctx context.Context, replicas Replicas, slots route.Map, silent afloat.GroupID) (known route.Moves) {
-	if !s.isDue(silent) {
+// Moves returns the moves that the groups know of, or none if it has asked recently. It asks all groups, since a silent
+// group's last replica may have missed a move. The reads are stale, so they need no quorum and wake no group. A move that
+// is out of date only costs a refusal.
+func (s *Scout) Moves(ctx context.Context, replicas Replicas, slots route.Map) (known route.Moves) {
+	if !s.isDue() {
 		return nil
 	}
 	var mu sync.Mutex
-	ask := func(group afloat.GroupID) error {
-		ctx, cancel := context.WithTimeout(ctx, scoutTime)
-		defer cancel()
-		res, err := replicas.Peek(ctx, group, 0, state.Moves(slots))
-		encoded, err := state.Outcome(res.Data, err)
-		if err != nil {
-			return err
-		}
-		theirs, err := move.Decode(encoded)
-		mu.Lock()
-		defer mu.Unlock()
-		known = known.Merge(theirs.Moves)
-		return err
-	}
-	if ask(silent) == nil {
-		return known
-	}
-	others, _ := replicas.Groups(ctx) // Without them, nothing is learned.
 	var asking errgroup.Group
 	asking.SetLimit(scoutsAtOnce)
-	for _, group := range others {
-		if group != silent {
-			asking.Go(func() error { return ask(group) })
-		}
+	groups, _ := replicas.Groups(ctx) // Without them, nothing is learned.
+	for _, group := range groups {
+		asking.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, scoutTime)
+			defer cancel()
+			res, err := replicas.Peek(ctx, group, 0, state.Moves(slots))
+			encoded, err := state.Outcome(res.Data, err)
+			if err != nil {
+				return err
+			}
+			theirs, err := move.Decode(encoded)
+			mu.Lock()
+			defer mu.Unlock()
+			known = known.Merge(theirs.Moves)
+			return err
+		})
 	}
 	_ = asking.Wait() // Any answer helps.
 	return known
 }
 
-func (s *Scout) isDue(group afloat.GroupID) bool {
+func (s *Scout) isDue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if at, asked := s.askedAt[group]; asked && time.Since(at) < scoutGap {
+	if !s.askedAt.IsZero() && time.Since(s.askedAt) < scoutGap {
 		return false
-	} else if s.askedAt == nil {
-		s.askedAt = map[afloat.GroupID]time.Time{}
 	}
-	s.askedAt[group] = time.Now()
+	s.askedAt = time.Now()
 	return true
 }

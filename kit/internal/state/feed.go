@@ -229,8 +229,8 @@ type Unread struct {
 	DroppedOrigin uint64
 	// New means that the group has no cursor for the consumer, which has then handled none of the group's events.
 	New bool
-	// Waits name the events of other groups that the consumer must handle before Events. They include those from before
-	// its cursor, which it may have reached by a skip. Takers are the groups to which this group has handed slots.
+	// Waits name the events of other groups that the consumer must handle before Events. They include those among the
+	// lost events. Takers are the groups to which this group has handed slots.
 	Waits  []Wait
 	Takers []afloat.GroupID
 }
@@ -255,7 +255,7 @@ func unread(from reader, moves []byte, r *field.Reader) ([]byte, error) {
 	}
 	after := max(cursor, e.dropped)
 	b := field.AppendUint(field.AppendUint(field.AppendUint(done.result(), after), after-cursor), e.droppedOrigin)
-	b, err = appendWaits(field.AppendBool(b, !known), from, feed, 0, after)
+	b, err = appendWaits(field.AppendBool(b, !known), from, feed, cursor, after)
 	if err != nil {
 		return nil, err
 	}
@@ -294,17 +294,20 @@ func UnreadIn(result []byte, err error) (Unread, error) {
 	return u, errors.Join(err, r.Err())
 }
 
-// WaitsBefore returns a consumer's query for the waits that precede an event. [WaitsIn] reads its outcome.
+// WaitsBefore returns a consumer's query for the waits between its cursor and an event. [WaitsIn] reads its outcome.
 func WaitsBefore(m route.Map, feed, consumer string, event uint64) []byte {
 	return append(field.AppendUint(field.AppendBytes(opWaits.begin(m), feed), event), consumer...)
 }
 
 func waitsBefore(from reader, r *field.Reader) ([]byte, error) {
-	feed, event := string(r.Bytes()), r.Uint()
-	if r.Err() != nil || event == 0 {
-		return malformed.result(), nil
+	feed, event, consumer := string(r.Bytes()), r.Uint(), string(r.Rest())
+	cursor, _, err := cursorOf(from, feed, consumer)
+	if err != nil || r.Err() != nil {
+		return malformed.result(), err
+	} else if event <= cursor {
+		return field.AppendUint(done.result(), 0), nil
 	}
-	return appendWaits(done.result(), from, feed, 0, event-1)
+	return appendWaits(done.result(), from, feed, cursor, event-1)
 }
 
 // WaitsIn decodes the result of a [WaitsBefore] query. If err is not nil, it returns err.
