@@ -48,7 +48,7 @@ func (in *instance) Attest() error {
 // is missing or torn proves nothing, and neither does one in a bad sector, once the store knows of that.
 func (in *instance) checkAttested(end position) error {
 	b, err := disk.ReadFile(in.options.FS, in.path(syncedName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !(in.options.Mend && errors.Is(err, disk.ErrLasting)) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrLasting) {
 		return err
 	}
 	if instance, synced, ok := syncguard.DecodeStamp(b); ok && instance == in.options.Instance && end.ordinal() < synced {

@@ -102,7 +102,7 @@ func Claim(o backend.Options) (_ *Folder, err error) {
 		return f, err
 	}
 	data, err := disk.ReadFile(o.FS, path)
-	if err != nil && !(o.Mend && errors.Is(err, disk.ErrLasting)) {
+	if err != nil && !errors.Is(err, disk.ErrLasting) {
 		return nil, missing(err)
 	}
 	err = nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // breakSectors gives a bad sector, at its start, to each of the primary backend's files whose name matches a pattern.
@@ -74,6 +75,30 @@ func TestADiskIsNotTakenOnTrustIfItsOnlyStampHasABadSector(t *testing.T) {
 	r.breakSectors("SYNCED")
 	r.open()
 	r.wantStanding(backend.Unproven)
+}
+
+func TestABadSectorInTheWayBacksStampDoesNotCloseIt(t *testing.T) {
+	for _, r := range []*rig{switched(t), switchedWithFlag(t)} {
+		r.idle()
+		r.stopCleanly()
+		r.disk.ReadToWrite()
+		r.must(r.disk.BreakSector(filepath.Join(r.current().Mirror.Dir("/data"), "SYNCED"), 0))
+		r.goBackAlone()
+		r.wantStanding(backend.Proven)
+		r.check()
+	}
+}
+
+func TestACopyIsWrittenInWholePagesSoThatNoneMustBeRead(t *testing.T) {
+	c := copier{fs: disk.OS(), paths: copyPathsOf(record.Place{Instance: 1}, t.TempDir()), authority: 1}
+	if err := c.open(false); err != nil {
+		t.Fatal(err)
+	}
+	defer c.close()
+	w := c.prepare(batchCopy{Batch: backend.Batch{Sequence: 2, Updates: []backend.Update{newHistory(1).create(1, 2, 3000)}}})
+	if _, whole := decodeCopy(w.Bytes, 1); !whole || disk.Overlaps(w.File) && len(w.Bytes) != 2*disk.PageBytes {
+		t.Errorf("the copy has %d bytes, and is whole: %v", len(w.Bytes), whole)
+	}
 }
 
 // A new leader cuts the log inside a run of entries, whose first part must be read to be kept.

@@ -221,6 +221,9 @@ func (c *copier) takes(batch backend.Batch, limit int, roomIsShort bool) bool {
 func (c *copier) prepare(content batchCopy) disk.Write {
 	turn := content.Sequence % 2
 	c.buffer = content.encode(c.buffer, c.authority)
+	if disk.Overlaps(c.files[turn]) { // To write part of a page the kernel may have to read it, which a bad sector prevents.
+		c.buffer = append(c.buffer, make([]byte, -len(c.buffer)&(disk.PageBytes-1))...)
+	}
 	return disk.Write{File: c.files[turn], Bytes: c.buffer}
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -197,6 +198,10 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 	// Only the primary backend is repaired as it is opened. A second (mirror) backend's damage must be reported, and
 	// the mirror can be copied afresh.
 	err = i.open(driver, o, copies, isMirror)
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && isMirror && failed.Op == "read" && filepath.Base(failed.Path) == syncguard.SyncedName {
+		o.FS = s.retryingReads(o.FS) // That file has no data, and the evidence that a mirror is complete lies outside it.
+		return i.open(driver, o, copies, isMirror)
+	}
 	if !unreadable(err) || !p.Created || p.Instance != r.Authority.Instance {
 		return err
 	}

@@ -8,6 +8,8 @@
 
 **The fix.** `disk.Overwrite` cuts the last page off if the write gives EIO, and writes it afresh. Replacing the file by a rename was proposed, but `SYNCED` is written for each batch and through an open descriptor. A start now makes its second attempt after EIO too, with reads that are repeated, and a backend takes `disk.ErrLasting` for damage. In format 1 a lost `SYNCED` may have been the only evidence of the last batch, so `TrustDisk` does not apply to that start. After `Sim.ReadToWrite`, the simulated disk fails a partial write of a bad sector. That is not its default, since the end of a log that is being written is cached, and the simulator has a script that relies on that. The sweeps of damage do not use it yet.
 
+A second tester found two more. A bad sector in the rollback mirror's `SYNCED` kept the old program from rolling back, while status called the way back open; a mirror now opens without that file too. And one in the copy of an old batch stopped the running host; copies are now written in whole pages.
+
 **What is left.** The running host still stops at the refused batch, and serves again after its restart. A bad sector in Pebble's open manifest, or in its options while the host is down, still costs a restart or a salvage.
 
 **The cost.** Each read of a bad sector takes a start one second. A backend that was opened in the second attempt goes on repeating failed reads.
