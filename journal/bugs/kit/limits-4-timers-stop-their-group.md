@@ -17,8 +17,8 @@
 Windows gained nothing, because no write-back happens within a pack, so the few scans still sorted everything.
 
 **What is left.** The pause still grows with the backlog. Which timers fire before a command is part of what a replica computes, and no proposer can get around it: a backlog of N timers has been run by the time that N/256 commands are answered. Smaller packs or refusals would only move the wait to the clients.
-The fix is to fire at most 256 timers for each log entry, and to let paced ticks do the rest. That needs a new protocol level, which a state machine must be able to see, since the application level is the application's own.
+A second attempt looked for a way without a new protocol level, by packs, pacing or time stamps, and found that there is none. [Its entry](../../design/timers-that-are-due-together.md) has the argument, a profile, and the design for that level.
 
 **Cost.** The keys of new timers are held twice until they are written back.
 
-**Tests.** `TestABacklogOfTimersSortsNoOtherChanges`. `TestEachCommandFiresTheEarliestTimersThatAreDue` checks the order against a model, and passes on 0.1.0 too. `stress/2` still fails.
+**Tests.** `TestABacklogOfTimersSortsNoOtherChanges`. `TestEachCommandFiresTheEarliestTimersThatAreDue` checks the order against a model, and passes on 0.1.0 too. So does `TestNeitherPacksNorTimeStampsChangeWhichTimersPrecedeACommand`, which holds packs to the frozen rule. `stress/2` still fails, and `TestTheTimersThatAPackWaitsForDoNotGrowWithTheirBacklog` is expected to.
