@@ -19,6 +19,8 @@ import (
 //     host does that itself: see matching.go.
 //   - Most of the host's peers run it, and some group has no trusted voter left. That is how a fleet that was stopped,
 //     and started on another build, comes to serve.
+//
+// Once a build has differed while it was tried out, no host admits it by itself.
 
 const (
 	// A host that is not fully trusted looks for evidence again after a pause, which grows from the first of these to
@@ -150,6 +152,9 @@ func (t *trustSearch) look() {
 		if dir.Version > 0 && slices.ContainsFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].revision().replaces(dir.revision()) }) {
 			return // The host's directory may be from before a rollout, as on an old disk.
 		}
+		if t.probation.read().Caught || s.hasCaught(t.identity, tried) {
+			return
+		}
 		if witness := s.witnessOf(t.identity, tried); witness != nil {
 			waived := witness.Trust.Waived && tried
 			_ = t.admitBuild(t.ctx, waived, func(afloat.GroupID) bool { return waived }) // It fails only if the host is stopping.
@@ -199,14 +204,20 @@ func (t *trustSearch) surveyPeers(dir *Directory, held []afloat.GroupStatus) (*s
 	return s, peers
 }
 
-// witnessOf returns the report of a host on which a build is admitted, or nil. A build that the open rollout tries out
-// has no witness once it has been found to differ, nor in a host that may not know yet that it was rolled back.
+// hasCaught reports whether a build has differed while a host, or the open rollout, was trying it out.
+func (s *survey) hasCaught(identity string, tried bool) bool {
+	return slices.ContainsFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
+		r := s.reports[id]
+		return r.identity() == identity && r.Trust != nil && (r.Trust.Caught || tried && len(r.Findings.Differences) > 0)
+	})
+}
+
+// witnessOf returns the report of a host on which a build is admitted, or nil. A host that may not know yet that the
+// build was rolled back is no witness.
 func (s *survey) witnessOf(identity string, tried bool) (witness *Report) {
 	for _, id := range sortedKeys(s.reports) {
 		switch r := s.reports[id]; {
 		case r.identity() != identity || r.Trust == nil:
-		case tried && len(r.Findings.Differences) > 0:
-			return nil
 		case tried && s.dir.Rollout.Stage == WentBack && s.dir.revision().replaces(r.revision()):
 		case r.Trust.Admitted && (witness == nil || !r.Trust.Waived):
 			witness = r

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -180,6 +181,55 @@ func TestABuildThatComesByHandIsItsOwnCanary(t *testing.T) {
 		f.awaitTrusted()
 		f.must(retry(f.ctx, forever, func() error { return f.agent(1).Ready(f.ctx) }))
 		verify()
+	})
+}
+
+func TestNoHostAdmitsABuildThatHasBeenCaughtByHand(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(*testFleet){
+		"after a refill and a restart": func(f *testFleet) {
+			f.must(f.Refill(f.ctx, 1, 1, 0))
+			f.reboot(1, "v2")
+			f.expectWithheld(1)
+		},
+		"as a last resort": func(f *testFleet) {
+			f.must(f.Refill(f.ctx, 1, 1, 0))
+			f.must(f.agent(2).Host().Group(1).Snapshot(f.ctx))
+			f.stop(2, 3)
+			f.must(f.start(2, "v2"))
+			f.expectWithheld(2)
+			f.expectWithheld(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := newFleet(t, 3, 1, 3)
+				f.amendRelease = map[string]func(*afloat.Kind){"v2": withFlaw(wrongAmount)}
+				must(f.up("v1").add(1, afloat.RequestID{}))
+				f.reboot(1, "v2")
+				f.awaitStatus("the host finds the fault", func(st Status) bool { return st.Hosts[0].Replicas.Diverged == 1 })
+				then(f)
+			})
+		})
+	}
+}
+
+// The state is wrong in every other one of its first checksums, and right from then on.
+func TestABuildThatComesByHandIsNotComparedUntilItIsLucky(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		var hashed atomic.Int32
+		f.amendRelease = map[string]func(*afloat.Kind){
+			"v1": withSalt(func() byte { return 0 }),
+			"v2": withSalt(func() byte { n := hashed.Add(1); return byte(n % 2 * max(0, min(1, mostChecksums-n))) }),
+		}
+		f.up("v1").reboot(1, "v2")
+		f.awaitStatus("status names the build", func(st Status) bool { return mentions(st.Problems, "start the former one again") })
+		f.expectWithheld(1)
+		f.must(f.EndProbation(f.ctx, 1))
+		f.awaitTrusted()
 	})
 }
 

@@ -64,6 +64,12 @@ func (c *comparison) isMatch(subject afloat.HostID, r referees) bool {
 		2*len(except(c.voters, slices.Concat(v.reference, r.stopped)...)) < len(c.voters)
 }
 
+// blames reports whether a comparison has found a difference for which the subject may be at fault.
+func (c *comparison) blames(subject afloat.HostID) bool {
+	undecided := c.participants > 1 && (c.state.agreement == incomparable && !c.varies || c.results.agreement == incomparable)
+	return undecided || c.worst().agreement == disputed || slices.Contains(c.state.dissenters, subject) || slices.Contains(c.results.dissenters, subject)
+}
+
 // matching is the outcome of one pass over a host's replicas.
 type matching struct {
 	// settled has the groups whose replicas have matched, or need no match. compared counts the former.
@@ -73,7 +79,6 @@ type matching struct {
 	skipped []afloat.GroupID
 	// entries is how many entries the compared replicas have run since the host started.
 	entries uint64
-	differs bool
 }
 
 func (m *matching) has(group afloat.GroupID) bool { return m.settled[group] }
@@ -107,7 +112,7 @@ func (t *trustSearch) beOwnCanary(s *survey, held []afloat.GroupStatus) {
 	}
 	soaked := time.Since(t.began)
 	switch m := t.compareWithReferees(s, held, false); {
-	case m.differs, len(m.settled) == 0:
+	case t.probation.read().Caught, len(m.settled) == 0:
 	case len(m.settled) < len(held) && (m.compared == 0 || soaked < t.client.patience):
 		_ = sleep(t.ctx, time.Since(t.began)-soaked) // Each pass hashes every replica, so leave the processors some rest.
 	case m.compared > 0 && m.entries < canaryEntries && soaked < canaryTime:
@@ -134,7 +139,6 @@ func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStat
 		case t.needsNoMatch(s, &view, tried):
 			m.settled[g.Group] = true
 		case time.Now().Before(t.notBefore[g.Group]):
-			m.differs = true
 		case g.Leader != 0 && g.Stopped == "":
 			views = append(views, &view)
 		}
@@ -163,7 +167,7 @@ func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStat
 		defer mu.Unlock()
 		if hopeless || c.isMatch(t.self.ID, t.referees(s, view)) {
 			m.settled[view.Group], m.compared, m.entries = true, m.compared+1, m.entries+c.entries
-		} else if m.differs = m.differs || v.agreement > agreed; c.complete && v.agreement > agreed {
+		} else if c.complete && v.agreement > agreed {
 			undecided = append(undecided, view.Group)
 		}
 		return nil

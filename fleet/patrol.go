@@ -111,6 +111,9 @@ func (a *Agent) compareOwnBy(ctx context.Context, comparer *comparer, group aflo
 		}
 	}
 	v := c.worst()
+	if c.blames(a.self.ID) && !a.probation.read().Admitted {
+		a.noteCaught() // A refill, or a state that is right again by chance, must not make the build look sound.
+	}
 	settled := v.agreement == diverged && (why != forAPeersRecord || len(except(v.dissenters, a.self.ID)) == 0)
 	for _, id := range v.dissenters {
 		if v.agreement == diverged && id != a.self.ID && why == onPatrol && a.client.askToCompare(ctx, id, group, forAPeer) != nil {

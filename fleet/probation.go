@@ -30,6 +30,9 @@ type Trust struct {
 	Admitted bool `json:"admitted,omitempty"`
 	// Unmatched lists, in order, the groups whose replicas on an admitted host have yet to match a trusted replica.
 	Unmatched []afloat.GroupID `json:"unmatched,omitempty"`
+	// Caught means that a replica has differed from a trusted one while the host tried its build out. Only a controller
+	// or an operator can then admit the build, here or on any host that hears of it.
+	Caught bool `json:"caught,omitempty"`
 	// Waived means that the operator has asked for this build not to be compared in the open rollout.
 	Waived bool `json:"waived,omitempty"`
 }
@@ -218,7 +221,7 @@ func (a *Agent) admitBuild(ctx context.Context, waived bool, matched func(afloat
 			record.Unmatched = append(record.Unmatched, group)
 		}
 	}
-	record.Admitted = true
+	record.Admitted, record.Caught = true, false
 	for i := range held { // An earlier admission in this start may have left some of them on probation.
 		if err := a.applyProbation(ctx, record.Trust, a.disputes.read(), held[i].Group); err != nil {
 			return err
@@ -229,6 +232,15 @@ func (a *Agent) admitBuild(ctx context.Context, waived bool, matched func(afloat
 	}
 	a.keepProbation(record)
 	return nil
+}
+
+// noteCaught records that the host's build has differed, unless it has been admitted meanwhile.
+func (a *Agent) noteCaught() {
+	a.probation.Lock()
+	defer a.probation.Unlock()
+	record := a.probation.read()
+	record.Caught = !record.Admitted
+	a.keepProbation(record)
 }
 
 // noteMatches ends the probation of the replicas that have matched, if the host's build is admitted.

@@ -115,7 +115,10 @@ func (j *hostJob) awaitOwnMatches(ctx context.Context) error {
 			return nil // The next host's checks deal with that.
 		}
 		if err := s.difference(func(r *Report) bool { return !r.trustsNewReplicas() }); err != nil {
-			return err
+			return fmt.Errorf("%w. Host %d stays on probation: %s", err, j.id, caughtAdvice)
+		}
+		if r.Trust.Caught {
+			return final(fmt.Errorf("%w: host %d stays on probation: %s", ErrDiffers, j.id, caughtAdvice))
 		}
 		waiting := slices.DeleteFunc(slices.Clone(r.Withheld), func(group afloat.GroupID) bool {
 			own := s.adrift(j.id, group)

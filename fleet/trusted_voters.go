@@ -83,9 +83,14 @@ func (s *survey) spareForProbation(c course, host afloat.HostID, groups []Placem
 	return nil
 }
 
+const caughtAdvice = "its new build has differed from the others, so start the former one again; " +
+	"only if the new build is right, refill the replicas that differ, and run `afloat host end-probation`"
+
 // probationAdvice says what ends a host's probation.
 func (s *survey) probationAdvice(host afloat.HostID) string {
 	switch r := s.reports[host]; {
+	case r.Trust != nil && r.Trust.Caught:
+		return caughtAdvice
 	case !r.OnProbation || len(r.Findings.Differences) > 0:
 		return "settle first where replicas differ"
 	case r.trustsNewReplicas() || !s.dir.triesOut(r):
