@@ -70,14 +70,28 @@ func (c *Client) addGroups(ctx context.Context, kind string, total int, onEvent 
 }
 
 // placeNew chooses hosts for the groups up to total that are neither in the fleet directory nor pending. It uses only
-// hosts that are up and have room, and keeps each group within one copyset if the zones allow it.
+// hosts that are up and have room, and keeps each group within one copyset if the zones allow it. It leaves out the
+// hosts whose builds are not admitted, if some group would otherwise lack trusted voters.
 func (s *survey) placeNew(total int) ([]Placement, error) {
+	takes := s.takers()
+	planned, err := s.placeNewOn(takes, total)
+	untrusted := s.checkTrustedNow(planned)
+	if err != nil || untrusted == nil {
+		return planned, err
+	}
+	if planned, err = s.placeNewOn(func(id afloat.HostID) bool { return takes(id) && s.reports[id].trustsNewReplicas() }, total); err != nil {
+		return nil, fmt.Errorf("%w: no group was added: %w", ErrRefused, untrusted)
+	}
+	return planned, nil
+}
+
+func (s *survey) placeNewOn(takes func(afloat.HostID) bool, total int) ([]Placement, error) {
 	dir, groups := s.dir, slices.Concat(s.dir.Groups, s.dir.Pending)
 	known := len(groups)
 	if err := s.checkUnused(afloat.GroupID(max(known, total))); err != nil || total <= known {
 		return nil, err
 	}
-	takes, replicas := s.takers(), dir.replicas()
+	replicas := dir.replicas()
 	hosts := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return !takes(h.ID) })
 	if !dir.founded() || replicas == 0 || len(hosts) < replicas {
 		return nil, fmt.Errorf("%w: a new group needs a founded fleet, and %d hosts that are up and have room", ErrRefused, replicas)

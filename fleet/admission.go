@@ -17,7 +17,7 @@ import (
 //   - Another host reports it admitted.
 //   - It has run as the canary, and its replicas have matched. In a rollout the controller says when. Otherwise the
 //     host does that itself: see matching.go.
-//   - Most of the host's peers run it, and some group has no trusted voter left. That is how a fleet that was stopped,
+//   - It has taken the store over from another build, most of the host's peers run it, and some group has no trusted voter left. That is how a fleet that was stopped,
 //     and started on another build, comes to serve.
 //
 // Once a build has differed while it was tried out, no host admits it by itself.
@@ -160,7 +160,7 @@ func (t *trustSearch) look() {
 			_ = t.admitBuild(t.ctx, waived, func(afloat.GroupID) bool { return waived }) // It fails only if the host is stopping.
 			return                                                                       // The next look lists the replicas again.
 		}
-		if s.leavesNoChoice(t.self.ID, t.identity, peers, held) {
+		if !t.probation.read().Joined && s.leavesNoChoice(t.self.ID, t.identity, peers, held) {
 			t.log.Warn("this build is admitted without a canary, since most hosts run it, and some group has no trusted replica")
 			_ = t.admitBuild(t.ctx, false, noGroup)
 			return

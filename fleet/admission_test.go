@@ -215,6 +215,20 @@ func TestNoHostAdmitsABuildThatHasBeenCaughtByHand(t *testing.T) {
 	}
 }
 
+// No command runs after the fallback, so the build would pass if it were tried out again.
+func TestAFallbackToACaughtBuildIsNotTriedOutAgain(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.amendRelease = map[string]func(*afloat.Kind){"v2": withFlaw(wrongAmount)}
+		must(f.up("v1").add(1, afloat.RequestID{}))
+		f.mustFail(f.Forward(f.ctx, Rollout{To: toV2}), ErrDiffers)
+		f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2.1", "flat"}}))
+		f.reboot(1, "v2")
+		f.expectWithheld(1)
+	})
+}
+
 // The state is wrong in every other one of its first checksums, and right from then on.
 func TestABuildThatComesByHandIsNotComparedUntilItIsLucky(t *testing.T) {
 	t.Parallel()

@@ -120,7 +120,9 @@ func (b *findingsBook) unsettled(recorded []afloat.GroupID) []afloat.GroupID {
 // takeFindings handles the admin request in which a controller tells this host what it found when it compared the
 // replicas of all of this host's groups.
 func (a *Agent) takeFindings(ctx context.Context, o order) error {
-	a.findings.replace(o.Findings)
+	if a.findings.replace(o.Findings); len(o.Findings.Differences)+len(o.Findings.Uncompared) > 0 && !a.probation.read().Admitted {
+		a.noteCaught()
+	}
 	if len(o.Findings.Differences) == 0 {
 		return nil
 	}

@@ -30,7 +30,7 @@ type Trust struct {
 	Admitted bool `json:"admitted,omitempty"`
 	// Unmatched lists, in order, the groups whose replicas on an admitted host have yet to match a trusted replica.
 	Unmatched []afloat.GroupID `json:"unmatched,omitempty"`
-	// Caught means that a replica has differed from a trusted one while the host tried its build out. Only a controller
+	// Caught means that a replica has differed from a trusted one while the host's build was tried out. Only a controller
 	// or an operator can then admit the build, here or on any host that hears of it.
 	Caught bool `json:"caught,omitempty"`
 	// Waived means that the operator has asked for this build not to be compared in the open rollout.
@@ -64,6 +64,11 @@ type probationRecord struct {
 	// Tainted means that a build has left the store without having been admitted. A comparison does not cover all that
 	// it may have stored, such as the replies that are kept for retries, so its replicas are rebuilt from their peers.
 	Tainted bool `json:"tainted,omitempty"`
+	// Differed names the last few builds that have differed here while they were tried out. Unlike the evidence for a
+	// build, it outlasts other builds.
+	Differed []string `json:"differed,omitempty"`
+	// Joined means that the store was empty when this build first ran on it.
+	Joined bool `json:"joined,omitempty"`
 	// Heir is the build to which a rollback is about to return the host, and which may keep this evidence.
 	Heir string `json:"heir,omitempty"`
 }
@@ -111,20 +116,22 @@ func (a *Agent) loadProbation(dir *Directory) {
 		}
 	}
 	stored, current := readProbation(*c)
+	cluster, _ := afloat.StoreCluster(*c) // An empty folder has none, and the start reports any other fault.
 	// If this build wrote the record, and it is void, then a build that keeps no record has run since.
 	record := probationRecord{Build: a.identity, Returned: stored.Returned || stored.servedNewBuild(dir, c.ID) || stored.Build == a.identity}
+	record.Differed, record.Caught, record.Joined = stored.Differed, slices.Contains(stored.Differed, a.identity), cluster == 0
 	switch {
 	case current && stored.Build == a.identity:
 		record, record.Heir = stored, ""
 	case current && stored.Heir == a.identity && dir.beganOn(a.identity):
-		record.Admitted, record.Unmatched = stored.Admitted, stored.Unmatched
+		record.Trust = Trust{Admitted: stored.Admitted, Unmatched: stored.Unmatched}
 	}
 	if stored.Build != "" && stored.Build != a.identity && (current && !stored.Admitted || stored.Start == 0 && !stored.Passed) || stored.Tainted {
 		record.Tainted = true
 	}
 	if dir != nil && dir.Version > 0 {
 		record = a.following(record, dir)
-		if cluster, _ := afloat.StoreCluster(*c); cluster == 0 { // The store has no replicas yet, so those that it gets need no match.
+		if cluster == 0 { // The store has no replicas yet, so those that it gets need no match.
 			record.Admitted = dir.beganOn(a.identity) || !dir.triesOut(a.program(dir)) && a.findsWitness(dir)
 		}
 	}
@@ -137,6 +144,9 @@ func (a *Agent) loadProbation(dir *Directory) {
 // following returns the record as it stands once the host has seen a directory.
 func (a *Agent) following(record probationRecord, dir *Directory) probationRecord {
 	e, former := dir.Rollout, record.Stage
+	if record.Admitted && (e == nil || !dir.Rollout.isNewBuild(a.self.ID, a.identity) || e.Stage == WentForward) { // The fleet has settled on this build.
+		record.Differed = a.otherBuilds(record.Differed)
+	}
 	if e == nil {
 		record.Stage, record.Returned, record.Waived = "", false, false
 		return record
@@ -234,12 +244,20 @@ func (a *Agent) admitBuild(ctx context.Context, waived bool, matched func(afloat
 	return nil
 }
 
-// noteCaught records that the host's build has differed, unless it has been admitted meanwhile.
+// mostDiffered is how many builds a host remembers to have differed.
+const mostDiffered = 8
+
+func (a *Agent) otherBuilds(builds []string) []string {
+	return slices.DeleteFunc(slices.Clone(builds), func(build string) bool { return build == a.identity })
+}
+
+// noteCaught records that the host's build has differed while it was tried out.
 func (a *Agent) noteCaught() {
 	a.probation.Lock()
 	defer a.probation.Unlock()
 	record := a.probation.read()
-	record.Caught = !record.Admitted
+	differed := append(a.otherBuilds(record.Differed), a.identity)
+	record.Caught, record.Differed = !record.Admitted, differed[max(0, len(differed)-mostDiffered):]
 	a.keepProbation(record)
 }
 

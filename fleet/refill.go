@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -97,6 +98,9 @@ func (c *Client) setAside(ctx context.Context, by holder, host afloat.HostID, gr
 
 func (a *Agent) obeySetAside(ctx context.Context, o order) error {
 	a.setAsideOrders.Add(1)
+	if o.Epoch != 0 && !strings.HasSuffix(o.Reason, precaution) && a.newest().Rollout.isNewBuild(a.self.ID, a.identity) {
+		a.noteCaught()
+	}
 	if err := a.host.Group(o.Group).SetStateAside(ctx, o.Reason); err != nil {
 		return err
 	}
@@ -211,6 +215,9 @@ func (s *survey) onOldBuild(p Placement) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return s.reports[id] == nil || s.hasLeftStart(id) })
 }
 
+// precaution ends the reason for quarantining a replica that has not been found to differ.
+const precaution = "leaves a build whose state is not known to be right"
+
 // setUncomparedAside quarantines the host's replicas of the groups in which a trusted replica of the old build can
 // refill them. It returns the other groups, unless the old build's replicas have stopped, and so know no better.
 func (j *hostJob) setUncomparedAside(ctx context.Context, s *survey, groups []Placement) (left []afloat.GroupID) {
@@ -227,7 +234,7 @@ func (j *hostJob) setUncomparedAside(ctx context.Context, s *survey, groups []Pl
 		}
 		ctx, cancel := context.WithTimeout(ctx, j.patience)
 		defer cancel()
-		reason := fmt.Sprintf("in %s, host %d leaves a build whose state is not known to be right", groupName(p.Group), j.id)
+		reason := fmt.Sprintf("in %s, host %d %s", groupName(p.Group), j.id, precaution)
 		err := j.setAside(ctx, j.holder, j.id, p.Group, reason)
 		if done[i], quarantined[i] = err == nil, err == nil; err != nil {
 			j.emit(Event{Host: j.id, Phase: PhaseComparing, Detail: "going on, although " + err.Error()})

@@ -1,6 +1,9 @@
 package fleet
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -89,8 +92,10 @@ const caughtAdvice = "its new build has differed from the others, so start the f
 // probationAdvice says what ends a host's probation.
 func (s *survey) probationAdvice(host afloat.HostID) string {
 	switch r := s.reports[host]; {
-	case r.Trust != nil && r.Trust.Caught:
+	case r.Trust != nil && r.Trust.Caught && !s.dir.triesOut(r):
 		return caughtAdvice
+	case !r.OnProbation && !r.trustsNewReplicas():
+		return "its build has not been compared yet, so first give it replicas of existing groups, with `afloat rebalance`"
 	case !r.OnProbation || len(r.Findings.Differences) > 0:
 		return "settle first where replicas differ"
 	case r.trustsNewReplicas() || !s.dir.triesOut(r):
@@ -134,27 +139,63 @@ func (s *survey) probationProblems() []string {
 }
 
 // checkTrustedAfterMoves returns an error if moves would leave some group with fewer than two trusted voters, and with
-// fewer than it has now.
+// fewer than it has now. It counts on a new host that can be its own canary, since a move waits for that: see
+// [driver.awaitTrusted].
 func (s *survey) checkTrustedAfterMoves(wanted []Placement) error {
+	return s.checkTrusted(wanted, func(r *Report) bool { return r.Trust != nil && !r.Trust.Caught && !s.dir.triesOut(r) })
+}
+
+// checkTrustedNow is checkTrustedAfterMoves without counting on any host to pass. It also suits new groups, in which no
+// host can be compared with a trusted one.
+func (s *survey) checkTrustedNow(wanted []Placement) error {
+	return s.checkTrusted(wanted, func(*Report) bool { return false })
+}
+
+func (s *survey) checkTrusted(wanted []Placement, willPass func(*Report) bool) error {
 	for _, p := range wanted {
 		placed, _ := s.dir.placement(p.Group)
-		voters := placed.Hosts
+		voters, before := placed.Hosts, 2
 		if lead := s.leads[p.Group]; lead != nil {
 			voters = lead.Voters
 		}
+		if len(voters) > 0 {
+			before = len(s.trustedWithout(0, p.Group, voters))
+		}
 		added := except(p.Hosts, voters...)
 		untrusted := slices.DeleteFunc(slices.Clone(added), func(id afloat.HostID) bool {
-			return p.Group == DirectoryGroup || s.reports[id] == nil || s.reports[id].trustsNewReplicas()
+			r := s.reports[id]
+			return p.Group == DirectoryGroup || r == nil || r.trustsNewReplicas() && !r.withholds(p.Group) || willPass(r)
 		})
 		staying := except(p.Hosts, added...)
 		waiting := append(s.onProbationIn(p.Group, staying), untrusted...)
 		after := len(s.trustedWithout(0, p.Group, staying)) + len(added) - len(untrusted)
-		if len(waiting) > 0 && after < min(2, len(p.Hosts)-1, len(s.trustedWithout(0, p.Group, voters))) {
-			return fmt.Errorf("%s would have fewer than two voters that may lead, with %s on probation; %s",
-				groupName(p.Group), listed("host", waiting), s.probationAdvice(waiting[0]))
+		if len(waiting) > 0 && after < min(2, len(p.Hosts)-1, before) {
+			return fmt.Errorf("%s %w, with %s on probation; %s", groupName(p.Group), errFewTrusted, listed("host", waiting), s.probationAdvice(waiting[0]))
 		}
 	}
 	return nil
+}
+
+var errFewTrusted = errors.New("would have fewer than two voters that may lead")
+
+// awaitTrusted waits until enough of the new replicas of some moves are trusted for the old ones to go. It asks no host
+// if that was so already in the earlier survey.
+func (d *driver) awaitTrusted(ctx context.Context, earlier *survey, batch []Placement) error {
+	if earlier.checkTrustedNow(batch) == nil {
+		return nil
+	}
+	hosts := map[afloat.HostID]bool{}
+	for _, p := range batch {
+		placed, _ := d.known.Load().placement(p.Group)
+		mark(hosts, slices.Concat(placed.Hosts, p.Hosts))
+	}
+	return d.insist(ctx, max(d.patience, 2*canaryTime), func() error {
+		s := d.surveyOf(ctx, sortedKeys(hosts))
+		if err := s.checkTrustedAfterMoves(batch); err != nil {
+			return final(err)
+		}
+		return cmp.Or(d.paused(), s.checkTrustedNow(batch))
+	})
 }
 
 // probationFirst moves the hosts that are on probation to waves of their own at the front, since their groups may be

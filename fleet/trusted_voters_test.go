@@ -31,6 +31,46 @@ func TestAGroupWithOneTrustedVoterIsNoticedEverywhereAndForwardMendsIt(t *testin
 	})
 }
 
+// startWithThreeMore returns a fleet of three hosts on v1, and three empty ones on v2.
+func startWithThreeMore(t *testing.T, amend func(*afloat.Kind)) (f *testFleet, verify func()) {
+	f = newFleet(t, 3, 4, 3)
+	f.amendRelease = map[string]func(*afloat.Kind){"v2": amend}
+	verify = f.up("v1").write()
+	for i, zone := range []string{"a", "b", "c"} {
+		f.join(afloat.HostID(4+i), zone, "v2")
+	}
+	f.awaitStatus("the hosts have enrolled", func(st Status) bool { return len(st.Hosts) == 6 })
+	f.accept(4, 5, 6)
+	return f, verify
+}
+
+func TestACopysetThatJoinsOnALaterBuildGetsItsShareOnceItHasMatched(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f, verify := startWithThreeMore(t, nil)
+		f.must(f.Rebalance(f.ctx, Rebalance{}))
+		if f.awaitTrusted(); len(must(f.Directory(f.ctx)).HeldBy(4)) < 2 {
+			t.Fatal("the new hosts have no share")
+		}
+		verify()
+	})
+}
+
+func TestACopysetThatJoinsOnAFaultyBuildIsLeftNoGroup(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f, verify := startWithThreeMore(t, withFlaw(wrongAmount))
+		f.must(f.AddGroups(f.ctx, 6, nil))
+		f.mustFail(f.Rebalance(f.ctx, Rebalance{}), nil)
+		for _, p := range must(f.Directory(f.ctx)).Groups {
+			if len(except(p.Hosts, 4, 5, 6)) < 3 {
+				t.Fatalf("group %d is on hosts %v", p.Group, p.Hosts)
+			}
+		}
+		verify()
+	})
+}
+
 func TestNoMoveLeavesAGroupOneTrustedVoter(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
