@@ -402,6 +402,21 @@ func TestAFaultyCanaryOfAThirdRolloutStopsNoGroup(t *testing.T) {
 	})
 }
 
+func TestAFaultyCanaryStopsNoGroupAfterAnUncommittedRolloutWithAPracticeRollback(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 2, 3)
+		f.amendRelease = map[string]func(*afloat.Kind){"v2.1": withFlaw(wrongAmount)}
+		verify := f.up("v1").write()
+		f.must(f.Forward(f.ctx, Rollout{To: toV2}))
+		f.must(f.Back(f.ctx, Rollout{Hosts: []afloat.HostID{2}}))
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.mustFail(f.Forward(f.ctx, Rollout{To: Goal{"v2.1", "flat"}}), ErrDiffers, "host 1 (v2.1/", "than hosts 2, 3 (v2/")
+		f.must(f.Back(f.ctx, Rollout{}))
+		verify()
+	})
+}
+
 // Both old replicas have been filled since the rollout began, so neither can show that the old build computed its state.
 func TestAFaultyCanaryStopsNoGroupWhoseOldReplicasAreOnNewDisks(t *testing.T) {
 	t.Parallel()
@@ -415,4 +430,16 @@ func TestAFaultyCanaryStopsNoGroupWhoseOldReplicasAreOnNewDisks(t *testing.T) {
 		f.mustFail(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{3}}), ErrDiffers, "host 3 (v2/", "than hosts 1, 2 (v1/")
 		verify()
 	})
+}
+
+func TestAReplicaNeedsNoMatchIfItsLeaderGivesChecksumsOnlyToOperators(t *testing.T) {
+	s := newSurvey(&Directory{})
+	s.reports = map[afloat.HostID]*Report{1: {Compares: true, Trust: &Trust{Admitted: true}}, 3: {}}
+	search := &trustSearch{Agent: &Agent{self: Host{ID: 2}, secure: true}}
+	search.config.Kinds = []afloat.Kind{{Name: "counter", EqualSnapshots: true}}
+	for leader, want := range map[afloat.HostID]bool{1: false, 3: true} {
+		if got := search.needsNoMatch(s, &Replica{Group: 1, Kind: "counter", Leader: leader, Voters: []afloat.HostID{1, 2, 3}}, false); got != want {
+			t.Errorf("with host %d as its leader, the exemption is %v", leader, got)
+		}
+	}
 }

@@ -192,7 +192,9 @@ func (t *trustSearch) referees(s *survey, view *Replica) referees {
 func (t *trustSearch) needsNoMatch(s *survey, view *Replica, tried bool) bool {
 	r := t.referees(s, view)
 	// With certificates, a host of version 0.0.6 gives its checksums only to operators, and so to a controller.
-	refuse := t.secure && len(r.trusted) > 0 && !slices.ContainsFunc(r.trusted, func(id afloat.HostID) bool { return s.reports[id].Compares })
+	// That rules a comparison out if such a host leads, or if no other is trusted.
+	answers := func(id afloat.HostID) bool { return s.reports[id] == nil || s.reports[id].Compares }
+	refuse := t.secure && len(r.trusted) > 0 && (!answers(view.Leader) || !slices.ContainsFunc(r.trusted, answers))
 	return len(view.members()) < 3 || t.declaresVaryingSnapshots(view.Kind) || r.haveAllStopped(len(view.Voters)) ||
 		s.dir.Rollout == nil && !t.promisesEqualBytes(view.Kind) || refuse && (!tried || t.probation.unlisted.Load())
 }

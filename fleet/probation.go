@@ -56,8 +56,9 @@ type probationRecord struct {
 	// Passed repeats that the evidence is complete. Version 0.1.0 reads it to decide whether to check the states that
 	// it takes over.
 	Passed bool `json:"passed,omitempty"`
-	// Stage is the stage of the open rollout when the host last saw the directory.
-	Stage Stage `json:"stage,omitempty"`
+	// Stage and From are the open rollout's stage, and the host's starting build, when the host last saw the directory.
+	Stage Stage  `json:"stage,omitempty"`
+	From  string `json:"from,omitempty"`
 	// Returned means that a new build may have been admitted here earlier in the open rollout, so that the states may
 	// come from that build, whichever runs now.
 	Returned bool `json:"returned,omitempty"`
@@ -119,6 +120,7 @@ func (a *Agent) loadProbation(dir *Directory) {
 	cluster, _ := afloat.StoreCluster(*c) // An empty folder has none, and the start reports any other fault.
 	// If this build wrote the record, and it is void, then a build that keeps no record has run since.
 	record := probationRecord{Build: a.identity, Returned: stored.Returned || stored.servedNewBuild(dir, c.ID) || stored.Build == a.identity}
+	record.From = stored.From
 	record.Differed, record.Caught, record.Joined = stored.Differed, slices.Contains(stored.Differed, a.identity), cluster == 0
 	switch {
 	case current && stored.Build == a.identity:
@@ -148,7 +150,7 @@ func (a *Agent) following(record probationRecord, dir *Directory) probationRecor
 		record.Differed = a.otherBuilds(record.Differed)
 	}
 	if e == nil {
-		record.Stage, record.Returned, record.Waived = "", false, false
+		record.Stage, record.From, record.Returned, record.Waived = "", "", false, false
 		return record
 	}
 	if e.Stage == WentBack && former != WentBack && dir.triesOut(a.program(dir)) {
@@ -157,7 +159,9 @@ func (a *Agent) following(record probationRecord, dir *Directory) probationRecor
 	if e.Stage != GoingBack {
 		record.Heir = ""
 	}
-	nextRollout := former == WentBack && e.Stage == GoingForward && record.isComplete()
+	from := e.start(a.self.ID).build()
+	nextRollout := former == WentBack && e.Stage == GoingForward && record.isComplete() || record.From != "" && record.From != from
+	record.From = from
 	record.Stage, record.Returned, record.Waived = e.Stage, record.Returned && !nextRollout, record.Waived && e.isNewBuild(a.self.ID, a.identity)
 	return record
 }
