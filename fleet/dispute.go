@@ -123,12 +123,12 @@ func (a *Agent) absentAreSetAside(ctx context.Context, c *comparison) bool {
 	})
 }
 
-// keepJudgingDisputes periodically compares again each group that answers nothing because its replicas differ, until
-// the agent stops.
+// keepJudgingDisputes periodically compares again each group whose replicas differ with no way to tell which are wrong,
+// until the agent stops. That includes those in which this host's replica goes on answering.
 func (a *Agent) keepJudgingDisputes() {
 	for pause := disputePause; sleep(a.ctx, pause/2+rand.N(pause)) == nil; {
 		began := time.Now()
-		for _, group := range a.disputes.read() {
+		for _, group := range a.findings.unsettled(a.disputes.read()) {
 			if _, err := a.compareOwn(a.ctx, group, onPatrol); errors.Is(err, afloat.ErrNoReplica) && a.host.Group(group).Level() == (afloat.Level{}) {
 				_ = a.withhold(a.ctx, false, group) // The next pass tries again.
 			}
