@@ -105,6 +105,8 @@ func strangersIn(dir *Directory, known ...afloat.HostID) []afloat.HostID {
 type trustSearch struct {
 	*Agent
 	began time.Time
+	// holdsSince is when the host began to be its own canary, which takes a replica.
+	holdsSince time.Time
 	// beat is the last heartbeat seen of a controller that works on this host, and beatSeen when it was first seen.
 	beat     [2]uint64
 	beatSeen time.Time

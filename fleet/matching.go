@@ -110,13 +110,20 @@ func (t *trustSearch) beOwnCanary(s *survey, held []afloat.GroupStatus) {
 	if slices.ContainsFunc(held, func(g afloat.GroupStatus) bool { return g.Diverged != "" && g.Diverged != taintReason }) {
 		return
 	}
-	soaked := time.Since(t.began)
+	if len(held) == 0 {
+		t.holdsSince = time.Time{}
+		return
+	}
+	if t.holdsSince.IsZero() {
+		t.holdsSince = time.Now()
+	}
+	soaked := time.Since(t.holdsSince)
 	switch m := t.compareWithReferees(s, held, false); {
 	case t.probation.read().Caught, len(m.settled) == 0:
 	case len(m.settled) < len(held) && (m.compared == 0 || soaked < t.client.patience):
-		_ = sleep(t.ctx, time.Since(t.began)-soaked) // Each pass hashes every replica, so leave the processors some rest.
+		_ = sleep(t.ctx, time.Since(t.holdsSince)-soaked) // Each pass hashes every replica, so leave the processors some rest.
 	case m.compared > 0 && m.entries < canaryEntries && soaked < canaryTime:
-		_ = sleep(t.ctx, canaryTime-time.Since(t.began))
+		_ = sleep(t.ctx, canaryTime-time.Since(t.holdsSince))
 	default:
 		_ = t.admitBuild(t.ctx, false, m.has) // It fails only if the host is stopping.
 	}

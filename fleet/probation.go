@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -23,6 +24,10 @@ import (
 
 // probationNote is the key under which the store keeps its [probationRecord].
 const probationNote = "probation"
+
+// bequestTime is how long a rollback's check of a host's states counts. If the controller dies before the restart, the
+// new build goes on computing.
+const bequestTime = 5 * time.Minute
 
 // Trust is a host's evidence that its replicas may lead and answer.
 type Trust struct {
@@ -70,8 +75,10 @@ type probationRecord struct {
 	Differed []string `json:"differed,omitempty"`
 	// Joined means that the store was empty when this build first ran on it.
 	Joined bool `json:"joined,omitempty"`
-	// Heir is the build to which a rollback is about to return the host, and which may keep this evidence.
-	Heir string `json:"heir,omitempty"`
+	// Heir is the build to which a rollback is about to return the host, and which may keep this evidence if it
+	// starts within bequestTime of Bequeathed.
+	Heir       string    `json:"heir,omitempty"`
+	Bequeathed time.Time `json:"bequeathed,omitzero"`
 }
 
 // servedNewBuild reports whether the record may be that of a new build which was admitted on a host. dir may be nil.
@@ -125,7 +132,7 @@ func (a *Agent) loadProbation(dir *Directory) {
 	switch {
 	case current && stored.Build == a.identity:
 		record, record.Heir = stored, ""
-	case current && stored.Heir == a.identity && dir.beganOn(a.identity):
+	case current && stored.Heir == a.identity && time.Since(stored.Bequeathed).Abs() < bequestTime && dir.beganOn(a.identity):
 		record.Trust = Trust{Admitted: stored.Admitted, Unmatched: stored.Unmatched}
 	}
 	if stored.Build != "" && stored.Build != a.identity && (current && !stored.Admitted || stored.Start == 0 && !stored.Passed) || stored.Tainted {
@@ -368,7 +375,7 @@ func (a *Agent) bequeathTrust(ctx context.Context, o order) error {
 	a.probation.Lock()
 	defer a.probation.Unlock()
 	if record, e := a.probation.read(), a.newest().Rollout; e != nil {
-		record.Heir = e.start(a.self.ID).build()
+		record.Heir, record.Bequeathed = e.start(a.self.ID).build(), time.Now()
 		a.keepProbation(record)
 	}
 	return nil

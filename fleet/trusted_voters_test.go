@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
@@ -68,6 +69,23 @@ func TestACopysetThatJoinsOnAFaultyBuildIsLeftNoGroup(t *testing.T) {
 			}
 		}
 		verify()
+	})
+}
+
+func TestANewHostsTimeAsItsOwnCanaryBeginsWithItsFirstReplica(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.join(4, "a", "v2")
+		f.awaitStatus("the host has enrolled", func(st Status) bool { return len(st.Hosts) == 4 })
+		f.accept(4)
+		f.must(sleep(f.ctx, 2*canaryTime))
+		began := time.Now()
+		f.must(f.AddReplica(f.ctx, 1, 4))
+		f.awaitStatus("the build is admitted", func(Status) bool { return f.agent(4).probation.read().Admitted })
+		if took := time.Since(began); took < canaryTime {
+			t.Fatalf("it has passed after %v", took)
+		}
 	})
 }
 

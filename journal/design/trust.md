@@ -32,6 +32,14 @@ The design was first written down without being run. These parts of that sketch 
 - `rollout back` before the cluster file's first rollout recorded that rollout without builds. The next `forward` kept the record, and so ran with no probation at all.
 - A canary that had run no command yet passed at once, though writes came every 20 ms. It is now always watched for 2 s or 1,000 entries.
 
+## What a tester found in the first hour
+
+Nine faults, of three kinds. [The report](../testing/testers-of-0.1.0/trust.md) has each.
+
+- **Evidence against a build was not kept.** A host that was its own canary compared until a refill, a lucky checksum or a fallback let the build pass. The note now names the builds that have differed, and that outlasts other builds.
+- **Empty hosts.** They can be no canary, so a whole copyset on a later build got no replicas, or founded a group and admitted itself as a last resort. A move now lets learners pass before it removes a voter.
+- **Leftovers of earlier rollouts and releases:** a mark that outlived its rollout, and a leader of 0.0.6 that refuses checksums. A controller of 0.0.6 still cannot finish a rollout, as with 0.1.0.
+
 ## Cost
 
 One more note is written at each start. Each change of build outside a rollout now hashes every replica once, and keeps the host from leading until then. A rollout on a quiet fleet takes 2 s longer. Steady writes pay nothing, and no level or wire format has changed.
@@ -40,3 +48,4 @@ A kind whose snapshots or results vary, undeclared, now halts its canary.
 ## What is left
 
 A command that has not run by the end of the canary's time is unchecked. A build that is caught late still serves on the hosts that admitted it, until the rollback. A group whose state only a canary has still waits.
+A host that is cut off from its leader during a soak is still not served: only a relay could help it, and that host runs the old build. The replies that are kept for retries are in no checksum, so they are protected only until a build is admitted.
