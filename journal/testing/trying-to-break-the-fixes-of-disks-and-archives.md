@@ -41,7 +41,7 @@ With one host of 0.1.0 left, a restore had 49 first and 56 second payments. The 
 
 Under 0.1.0 a failover was tried with `promote`, and the fleet served on. It is upgraded, and archived to a new place. An archiver that is now started on the former place fences the whole live fleet, without a question. 0.1.0's only exits. `fence --undo` is the remedy.
 
-**Promise** 154, and issue 91: "a drill must never stop the live fleet". The changelog warns of new drills, not of earlier ones.
+**Promise** 154, and the rule that "a drill must never stop the live fleet". The changelog warns of new drills, not of earlier ones.
 **Cause.** `catchUp` (fleet/archive.go) takes any fence for an order. **Fix.** Mark the fences of a `promote` that has asked to stop the fleet, and only exit at others.
 
 ## 2. A bad sector in the last batch is not put back
