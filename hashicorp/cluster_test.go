@@ -126,13 +126,19 @@ func (c *cluster) start(id raft.ServerID) *server {
 	return s
 }
 
-// found starts some voters, bootstraps on the first, and returns the leader.
-func (c *cluster) found(ids ...raft.ServerID) *server {
+// foundEmpty starts some voters, and bootstraps on the first.
+func (c *cluster) foundEmpty(ids ...raft.ServerID) {
 	c.Helper()
 	for _, id := range ids[1:] {
 		c.start(id)
 	}
 	c.must(c.start(ids[0]).BootstrapCluster(voters(ids...)).Error())
+}
+
+// found is foundEmpty with a first command, and returns the leader.
+func (c *cluster) found(ids ...raft.ServerID) *server {
+	c.Helper()
+	c.foundEmpty(ids...)
 	c.write("first")
 	c.agree()
 	return c.leader()

@@ -50,7 +50,7 @@ type op uint8
 
 const (
 	opApply op = iota + 1
-	// opBarrier does nothing. If it has data, the leader's FSM tries a Restore there.
+	// opBarrier does nothing. If it has data, it ends an upload, which the leader's FSM then tries.
 	opBarrier
 	// opConfiguration records the servers, in hashicorp/raft's encoding.
 	opConfiguration

@@ -379,3 +379,72 @@ func (j countingJournal) Snapshot() (raft.FSMSnapshot, error) {
 	time.Sleep(2 * time.Millisecond) // The stock store names two snapshots of one index apart by the millisecond.
 	return j.journal.Snapshot()
 }
+
+func TestARestoreMayTakeLongerThanAnElectionTimeout(t *testing.T) {
+	t.Parallel()
+	for name, isNew := range map[string]bool{"a cluster that has commands": false, "a new cluster that can take no snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			c := onAfloat(t)
+			c.adjust = func(s *server, parts *either.Server) {
+				incrementJournals(s, parts)
+				parts.FSM = slowFSM{parts.FSM}
+			}
+			if c.foundEmpty("a", "b", "c"); !isNew {
+				c.write("first")
+			}
+			meta, state := backupOf(line{Index: 9000, Text: "backup"})
+			c.must(c.leader().Restore(meta, state, 0))
+			c.agreeOn("backup")
+			c.write("x")
+			c.agreeOn("backup", "x")
+		})
+	}
+}
+
+// slowFSM restores as slowly as an FSM with a large state.
+type slowFSM struct{ raft.FSM }
+
+func (f slowFSM) Restore(from io.ReadCloser) error {
+	time.Sleep(3 * electionTimeout)
+	return f.FSM.Restore(from)
+}
+
+func TestAServerWithNoStateToGoBackToNamesARemedyThatWorks(t *testing.T) {
+	c := onAfloat(t)
+	c.adjust = incrementJournals
+	c.foundEmpty("a")
+	err := c.leader().Restore(&raft.SnapshotMeta{Version: 1, Index: 9000, Size: 3}, strings.NewReader("bad"), 0)
+	if err == nil || !strings.Contains(err.Error(), "delete its snapshot store's") {
+		t.Fatal(err)
+	}
+	c.kill(c.all()...)
+	c.must(os.RemoveAll(filepath.Join(c.folder("a"), "snapshots")))
+	c.start("a")
+	meta, state := backupOf(line{Index: 9000, Text: "backup"})
+	c.must(c.leader().Restore(meta, state, 0))
+	c.agreeOn("backup")
+}
+
+// Version 0.1.0 takes an FSM that recovers itself to have the store's newest snapshot, unless Afloat's has a higher index.
+func TestAnUncommittedRestoreIsStoredBelowTheLastSnapshotIfTheFSMRecoversItself(t *testing.T) {
+	c := onAfloat(t)
+	var indexes []uint64 // of the store's newest snapshot, each time that the FSM has taken the backup
+	c.adjust = func(s *server, parts *either.Server) {
+		c.saveJournals(s, parts)
+		var store raft.SnapshotStore
+		parts.Snapshots = func(stock raft.SnapshotStore) raft.SnapshotStore { store = stock; return stock }
+		parts.FSM = interruptedJournal{parts.FSM.(savingJournal), func() {
+			list, _ := store.List()
+			indexes = append(indexes, list[0].Index)
+		}}
+	}
+	s := c.found("a")
+	c.must(s.Snapshot().Error())
+	meta, state := backupOf(line{Index: 9000, Text: "backup"})
+	if c.must(s.Restore(meta, state, 0)); !slices.Equal(indexes, []uint64{1, meta.Index + 1}) {
+		t.Errorf("the FSM has taken the backup at the indexes %v", indexes)
+	}
+	c.write("x")
+	c.restart(s)
+	c.agreeOn("backup", "x")
+}

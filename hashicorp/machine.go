@@ -60,7 +60,7 @@ type machine struct {
 	logger *slog.Logger
 
 	// persisting is held from a capture of the FSM until it is stored, and is taken before mu. mu guards the fields
-	// down to outcomes against snapshotLocally, since Afloat's own calls take turns.
+	// down to outcomes against snapshotLocally and tryUpload, since Afloat's own calls take turns.
 	persisting, mu sync.Mutex
 
 	position position
@@ -158,8 +158,8 @@ func (m *machine) run(c *command, entryIndex uint64) (err error) {
 	case opApply:
 		err = m.enqueue(logOf(raft.LogCommand))
 	case opBarrier:
-		if len(c.data) > 0 && m.pipeline.awaits(c.term, c.seq) {
-			return m.tryUpload(c.data, entryIndex, o)
+		if len(c.data) > 0 {
+			m.upload.endsAt = entryIndex
 		}
 	case opConfiguration:
 		next := *v

@@ -81,13 +81,6 @@ func (l *pipeline) alone(steps func(add func(command) *future) error) error {
 	return steps(func(c command) *future { return l.queue(c, 0) })
 }
 
-// awaits reports whether a command is the oldest one that this process has under way.
-func (l *pipeline) awaits(term, seq uint64) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.pending) > 0 && l.term == term && l.pending[0].seq == seq
-}
-
 // queue is add for a command that has its share of the window.
 func (l *pipeline) queue(c command, cost int64) *future {
 	p := newProposal(c, cost)

@@ -59,23 +59,26 @@ func (r *Raft) Restore(meta *raft.SnapshotMeta, state io.Reader, timeout time.Du
 	}
 	// The discard fails while the FSM is being rebuilt. If leadership is lost, the next term discards the upload.
 	for err != nil && send(opDiscard, nil) != nil && pause(r.ctx, r.config.ElectionTimeout/20) {
-		if now, _ := r.leadingTerm(); now != term {
+		if now, _ := r.leadingTerm(); now != term || r.machine.failure.Load() != nil {
 			break
 		}
+	}
+	if failure := r.machine.failure.Load(); err != nil && failure != nil {
+		return errors.Join(err, *failure)
 	}
 	return err
 }
 
-// tryAndCommit has the leader's FSM take the upload, and then commits it. The trial is a barrier with data, which does
-// nothing on any other server, or when the log is replayed.
+// tryAndCommit has the leader's FSM take the upload, and then commits it. The trial runs between two entries, and not
+// in one, because Afloat replaces a leader that is slow to apply an entry.
 func (r *Raft) tryAndCommit(term uint64, index []byte) error {
 	return r.pipeline.alone(func(add func(command) *future) error {
-		trial := add(command{op: opBarrier, term: term, data: index})
-		if err := trial.Error(); err != nil {
+		if err := add(command{op: opBarrier, term: term, data: index}).Error(); err != nil {
 			return err
 		}
-		if rejection, ok := trial.Response().(error); ok {
-			return fmt.Errorf("nothing was restored: %w", rejection)
+		if err := r.machine.tryUpload(term, index); err != nil {
+			_ = add(command{op: opDiscard, term: term}).Error() // It begins the rebuild, before a program's command would.
+			return fmt.Errorf("nothing was restored: %w", err)
 		}
 		return add(command{op: opRestore, term: term, data: index}).Error()
 	})
@@ -98,6 +101,8 @@ func (send chunkWriter) Write(b []byte) (n int, err error) {
 type upload struct {
 	file *os.File
 	size int64
+	// endsAt is Afloat's index of the barrier after the last chunk, or 0 until that has run.
+	endsAt uint64
 }
 
 func (u *upload) add(dir string, chunk []byte) (err error) {
@@ -143,24 +148,29 @@ func (m *machine) placeUpload(data []byte, entryIndex uint64) (stateInfo, *view,
 	return at, &v, nil
 }
 
-// tryUpload gives the upload to the leader's FSM, and reports the FSM's error as the response of the trial, o.
-func (m *machine) tryUpload(data []byte, entryIndex uint64, o outcome) error {
-	m.flush()
-	m.doubtedUntil.Store(o.index + 1)
-	at, v, err := m.placeUpload(data, entryIndex)
-	if err == nil {
-		err = m.disown()
+// tryUpload gives the upload of a term to the leader's FSM. Any next command but the opRestore has the FSM rebuilt.
+func (m *machine) tryUpload(term uint64, data []byte) error {
+	m.persisting.Lock()
+	defer m.persisting.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	defer crashOnPanic()
+	if m.position.Term != term || m.upload.endsAt == 0 {
+		return raft.ErrLeadershipLost
 	}
-	if err == nil {
-		m.tried = true
-		err = m.replace(at, v, m.upload.reader())
-	}
-	o.response = err
-	m.report([]outcome{o}, 0)
+	at, v, err := m.placeUpload(data, m.upload.endsAt)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errNotCommitted, err)
+		return err
 	}
-	return nil
+	if m.recoversItself { // After a rollback, version 0.1.0 restores such an FSM only if the store is behind Afloat's snapshot.
+		at.Index = 1
+	}
+	m.doubtedUntil.Store(m.applied.Load() + 1)
+	m.tried = true
+	if err := m.disown(); err != nil {
+		return err
+	}
+	return m.replace(at, v, m.upload.reader())
 }
 
 // installUpload runs an opRestore, and returns its index.
@@ -169,6 +179,9 @@ func (m *machine) installUpload(data []byte, entryIndex uint64) (uint64, error) 
 	at, v, err := m.placeUpload(data, entryIndex)
 	switch {
 	case err != nil:
+	case m.tried && m.recoversItself: // The trial had another index, which the FSM may have kept.
+		m.tried = false
+		err = m.install(at, v, m.upload.reader())
 	case m.tried:
 		m.tried = false
 		m.hold(logEnd{at.Term, at.Index})

@@ -22,7 +22,8 @@ A skipped command whose term is above the held state's proves that the state is 
 ## Trying a Restore
 
 An FSM cannot be copied or emptied, so a trial must use the real one. Restoring, going back and then committing would cost three restores, and show readers the backup twice.
-So the leader keeps the tried state, and accepts only the commit. If anything else follows, its machine fails on purpose, and Afloat's own restore and replay go back. The trial is a barrier with data, which 0.1.0 ignores, so no level is needed.
+So the leader keeps the tried state, and accepts only the commit. If anything else follows, its machine fails on purpose, and Afloat's own restore and replay go back. The trial follows a barrier with data, which 0.1.0 ignores, so no level is needed.
+The first version ran the trial inside that entry, and [lost the leadership whenever it was slow](../bugs/clients/adapter-19-a-slow-restore-never-commits.md). It now runs between entries.
 
 ## What stands in the way of incremental snapshots
 
