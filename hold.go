@@ -63,10 +63,19 @@ func (w *WriteHold) End() {
 	}
 }
 
-// RefuseRequests makes this host refuse the writes and reads of every group but one, also those that other hosts
-// forward to it. The error matches [ErrUnavailable], and has the text why. Replication and backups go on. An empty why
-// ends the refusal.
-func (h *Host) RefuseRequests(why string, except GroupID) { h.gate.Refuse(why, except) }
+// Refusal keeps a host from serving any group but one. It refuses their writes and reads, also those that other hosts
+// forward to it, with an error that matches [ErrUnavailable]. The zero value refuses nothing.
+type Refusal struct {
+	// Why is the text of the error.
+	Why    string
+	Except GroupID
+	// Informed are the peers that are known to refuse too. Replication and backups go on among those. The host ignores
+	// any other peer in those groups, so that none can gather a quorum with its help.
+	Informed []HostID
+}
+
+// RefuseRequests replaces [Config.Refusal].
+func (h *Host) RefuseRequests(r Refusal) { h.gate.Refuse(r.Why, r.Except, r.Informed) }
 
 type unhinderedKey struct{}
 

@@ -166,6 +166,9 @@ func (a *Agent) renewAnnouncement() ([]Host, error) {
 			return nil, err
 		}
 	}
+	if said.Fencing.Why != "" { // Peers rely on the announcement, so it must already hold.
+		a.host.RefuseRequests(dir.refusalBy(said.Fencing))
+	}
 	said.Stamp = max(last.Stamp+1, time.Now().UnixMilli()) // using the clock orders it after any announcement that this copy has missed
 	a.offer(dir.withAnnouncementsOf(&Directory{ClusterID: dir.ClusterID, Hosts: []Host{self}, Announced: map[afloat.HostID]Announcement{self.ID: said}}))
 	if self != listed && dir.Own.Has(self.ID) { // tell every host, since all of the directory's hosts may have moved

@@ -204,6 +204,9 @@ func (a *archiver) catchUp(ctx context.Context) error {
 // answer, since they would otherwise serve when they return.
 func (a *archiver) fenceFleet(ctx context.Context, fence *timeline.Cut) error {
 	fenced := fmt.Errorf("%s: %w", a.store, timeline.ErrFenced)
+	if !fence.StopsFleet {
+		return fmt.Errorf("%w. If this fleet was given up, stop it with `afloat fence --cluster-id %s`", fenced, fence.ClusterID)
+	}
 	err := a.insist(ctx, forever, func() error {
 		if err := a.discover(ctx); err != nil {
 			return fmt.Errorf("the archive is fenced, and the fleet must be told: %w", err)

@@ -36,6 +36,8 @@ type BackupOptions struct {
 	// EncryptTo has the public keys. The backup that is returned must then be opened again, with a private key, before it can be read.
 	EncryptTo archive.Sealer
 	Progress  func(CopyProgress)
+	// OnUneven is called if the groups of a kind with [Cuts] are not of one moment, because a leader is of version 0.1.0.
+	OnUneven func()
 }
 
 // BackupFleetWith is [Client.BackupFleet] with options.
@@ -75,6 +77,9 @@ func (c *Client) BackupFleetWith(ctx context.Context, folder string, o BackupOpt
 	saved, err := draft.Finish(manifest)
 	if err != nil {
 		return nil, fmt.Errorf("finish the backup: %w", err)
+	}
+	if b.passed == nil && o.OnUneven != nil && slices.ContainsFunc(sortedKeys(b.cuts), func(kind string) bool { return b.cuts[kind] != 0 }) {
+		o.OnUneven()
 	}
 	up := sortedKeys(b.survey.reports)
 	_ = forHosts(up, func(i int) error { // A host that does not hear of the backup only reports an older one.

@@ -102,7 +102,7 @@ func (a *Agent) passCuts(ctx context.Context, req *momentRequest) error {
 }
 
 // fixMoment begins the cuts of the kinds that have [Cuts], and has all of their groups pass those at one moment. It does
-// nothing while some host is of version 0.1.0, which cannot hold writes.
+// nothing while one of their leaders is of version 0.1.0, which cannot hold writes.
 func (b *backupRun) fixMoment(ctx context.Context) error {
 	limit := leastHoldLimit
 	return b.insist(ctx, b.patience, func() error {
@@ -125,7 +125,8 @@ func (b *backupRun) fixMoment(ctx context.Context) error {
 func (b *backupRun) tryMoment(ctx context.Context, limit time.Duration) error {
 	// The first call opens the connections, and finds the hosts that would only keep the others waiting.
 	ready, err := b.askEach(ctx, sortedKeys(b.survey.reports), answerWait, "hold", momentRequest{})
-	if errors.Is(err, errNoEndpoint) {
+	besideOld := errors.Is(err, errNoEndpoint)
+	if len(ready) == 0 && besideOld {
 		return nil
 	} else if len(ready) == 0 {
 		return err
@@ -140,6 +141,11 @@ func (b *backupRun) tryMoment(ctx context.Context, limit time.Duration) error {
 	wanted, err := b.groupsWithCuts(ctx, kinds)
 	if err != nil {
 		return err
+	}
+	for group := range wanted {
+		if lead := b.survey.leads[group]; besideOld && (lead == nil || ready[lead.Leader] == nil) {
+			return nil
+		}
 	}
 	req := momentRequest{Hold: rand.Uint64() | 1, Limit: limit}
 	holds, holdErr := b.askEach(ctx, sortedKeys(ready), limit/2, "hold", req)

@@ -80,27 +80,45 @@ func (a *Agent) serveFence(r *http.Request) (any, error) {
 	a.announcing.Lock()
 	a.ordered = a.ordered.or(o.Fencing)
 	a.announcing.Unlock()
-	if _, err := a.renewAnnouncement(); err != nil {
+	told, err := a.renewAnnouncement()
+	if err != nil {
 		return nil, err
 	}
+	for _, h := range told { // Until its peers hear of this, they ignore this host. refresh retries any that fail.
+		go func() { _ = a.client.handAnnouncements(a.ctx, h, a.newest()) }()
+	}
 	var holds Fencing
-	err := a.awaitAdoption(r.Context(), func(adopted *Directory) bool {
+	err = a.awaitAdoption(r.Context(), func(adopted *Directory) bool {
 		holds = adopted.fencing()
 		return holds.or(o.Fencing) == holds
 	})
 	return fenceReply{holds, a.archive.cuts.Load()}, err
 }
 
+// refusal returns what a host with this copy of the directory must refuse.
+func (d *Directory) refusal() afloat.Refusal { return d.refusalBy(d.fencing()) }
+
+func (d *Directory) refusalBy(order Fencing) afloat.Refusal {
+	if order.Why == "" {
+		return afloat.Refusal{}
+	}
+	r := afloat.Refusal{Why: "this cluster is fenced, because " + order.Why, Except: DirectoryGroup}
+	for id, said := range d.Announced {
+		if said.Fencing == order {
+			r.Informed = append(r.Informed, id)
+		}
+	}
+	return r
+}
+
 // heedFence makes this host refuse clients' requests, or stop doing so.
 func (a *Agent) heedFence(dir *Directory) {
-	now, was := dir.fencing().Why, a.edition.Load().dir.fencing().Why
-	switch {
+	a.host.RefuseRequests(dir.refusal())
+	switch now, was := dir.fencing().Why, a.edition.Load().dir.fencing().Why; {
 	case now == was:
 	case now == "":
-		a.host.RefuseRequests("", DirectoryGroup)
 		a.log.Info("the fleet's fence is lifted")
 	default:
-		a.host.RefuseRequests("this cluster is fenced, because "+now, DirectoryGroup)
 		a.log.Error(dir.fencedProblem())
 	}
 }
@@ -222,7 +240,7 @@ func (c *Client) orderFence(ctx context.Context, cluster Cluster, patience time.
 }
 
 // sendFence sends an order to every host. It succeeds if a majority of each group's hosts has it: any quorum then has a
-// host that tells the others.
+// host that helps no peer which has not heard.
 func (c *Client) sendFence(ctx context.Context, dir *Directory, o fenceOrder) error {
 	holds, errs := c.tellAll(ctx, dir.Hosts, o)
 	var silent, tooOld []afloat.HostID

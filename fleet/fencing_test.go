@@ -101,3 +101,46 @@ func TestAPromotionFencesTheOldFleetOnlyIfThatHasNoOtherArchive(t *testing.T) {
 		live.expectFenced(1)
 	})
 }
+
+// Raft is quicker than gossip, so host 3 is cut off from the latter.
+func TestAFencedHostHelpsNoPeerThatHasNotHeardOfTheFence(t *testing.T) {
+	if testenv.RealClock {
+		t.Skip("a late directory would lift the refusal that this test sets by hand")
+	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		live := startFleet(t, 3, 1, 3, "v2")
+		live.countUp(1)
+		order := Fencing{Stamp: 1, Why: "of a test"}
+		told := &Directory{Announced: map[afloat.HostID]Announcement{1: {Fencing: order}, 2: {Fencing: order}}}
+		_, err := live.onGroup(1, func(g *afloat.Group) ([]byte, error) {
+			if g.Leader() != 3 {
+				return nil, errors.Join(g.Transfer(live.ctx, 3), errors.New("host 3 does not lead yet"))
+			}
+			return make([]byte, 8), nil
+		})
+		live.must(err)
+		for _, id := range []afloat.HostID{1, 2} { // No directory is adopted meanwhile, which would lift this.
+			live.agent(id).Host().RefuseRequests(told.refusal())
+		}
+		brief, cancel := context.WithTimeout(live.ctx, 100*time.Millisecond)
+		defer cancel()
+		if _, err := live.agent(3).Host().Group(1).Propose(brief, []byte("+")); err == nil {
+			t.Error("host 3 has acknowledged a write")
+		}
+	})
+}
+
+func TestAFenceOfVersion010EndsTheArchiverAndNotItsFleet(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		live := startFleet(t, 1, 1, 1, "v2")
+		store := live.newArchive()
+		dir, err := live.Directory(live.ctx)
+		live.must(err)
+		live.must(timeline.Append(live.ctx, store, nil, &timeline.Cut{Fence: true, Time: time.Now(), ClusterID: dir.ClusterID}))
+		live.mustFail(live.Archive(live.ctx, store, ArchiveOptions{}), timeline.ErrFenced, "afloat fence --cluster-id")
+		_, err = live.agent(1).Host().Group(1).Propose(live.ctx, []byte("+"))
+		live.must(err)
+	})
+}

@@ -112,7 +112,7 @@ func (r *relay) explain(err error) []byte {
 		return replyUnknown(err)
 	case errors.Is(err, ErrAuth):
 		return resp.Error("ERR not run: the hosts refuse the door's password")
-	case word == "ERR", word == "FEATURE", word == "DISKFULL", word == "TOOOLD":
+	case word == "CLUSTERDOWN" && strings.Contains(failure, "is fenced"), word == "ERR", word == "FEATURE", word == "DISKFULL", word == "TOOOLD":
 		return resp.Error(failure)
 	case word == "TRYAGAIN", errors.Is(err, afloat.ErrBusy):
 		return front.ReplyBusy

@@ -125,8 +125,8 @@ func (p *promotion) fenceFleet(ctx context.Context, saved *archive.Backup) error
 	fence, err := timeline.End(ctx, p.store, p.local.Cut)
 	if err != nil {
 		return err
-	} else if !fence.Fence {
-		return fmt.Errorf("%s does not end with the fence", p.store)
+	} else if !fence.StopsFleet {
+		return fmt.Errorf("the fence of %s is of version 0.1.0, which stopped no fleet", p.store)
 	}
 	gap := fleet.DefaultCutEvery
 	if earlier, err := timeline.ReadCut(ctx, p.store, max(p.local.Cut.Number, 4)-3); err == nil { // Some cuts come early, so this spans three.

@@ -93,15 +93,31 @@ func (r *replica) hinders(p *Proposal) bool {
 type standingRefusal struct {
 	err    error
 	except backend.GroupID
+	// informed are the peers that are known to refuse too.
+	informed map[backend.HostID]bool
 }
 
 // Refuse makes the host refuse the writes and reads of every group but one, for the reason why. "" ends that.
-func (g *Gate) Refuse(why string, except backend.GroupID) {
+func (g *Gate) Refuse(why string, except backend.GroupID, informed []backend.HostID) {
 	if why == "" {
 		g.refusal.Store(nil)
 		return
 	}
-	g.refusal.Store(&standingRefusal{&outcome{fmt.Sprintf("%s (%v)", why, ErrNotApplied), []error{ErrUnavailable}}, except})
+	r := &standingRefusal{&outcome{fmt.Sprintf("%s (%v)", why, ErrNotApplied), []error{ErrUnavailable}}, except, map[backend.HostID]bool{}}
+	for _, peer := range informed {
+		r.informed[peer] = true
+	}
+	g.refusal.Store(r)
+}
+
+// ignores reports whether a peer's message to a group must be dropped. A peer that does not refuse yet would otherwise
+// lead with this host's votes and acknowledgements, and answer clients.
+func (g *Gate) ignores(peer backend.HostID, group backend.GroupID) bool {
+	if g == nil {
+		return false
+	}
+	r := g.refusal.Load()
+	return r != nil && r.except != group && !r.informed[peer]
 }
 
 func (g *Gate) refusalOf(group backend.GroupID) error {

@@ -45,6 +45,8 @@ type Cut struct {
 	// Fence means that this record is not a restore point. It closes the archive when a standby is promoted, so that
 	// the old fleet can add no more.
 	Fence bool `json:"fence,omitempty"`
+	// StopsFleet means that the fence is also an order to stop the old fleet, which one of version 0.1.0 never was.
+	StopsFleet bool `json:"stops_fleet,omitempty"`
 
 	Cluster   string           `json:"cluster"`
 	ClusterID afloat.ClusterID `json:"cluster_id"`

@@ -125,7 +125,7 @@ func Fence(ctx context.Context, store Store, known *Cut) error {
 		case last.Fence:
 			return nil
 		}
-		fence := &Cut{Fence: true, Time: time.Now().UTC(), Cluster: known.Cluster, ClusterID: known.ClusterID}
+		fence := &Cut{Fence: true, StopsFleet: true, Time: time.Now().UTC(), Cluster: known.Cluster, ClusterID: known.ClusterID}
 		if fence.Time.Before(last.Time) { // This is not the archiver's clock.
 			fence.Time = last.Time
 		}
