@@ -14,7 +14,9 @@ The code is in `fleet/fencing.go`. [The bug](../bugs/fleet/fleet-archive-9-the-o
 The order from an archive's fence has that fence's time as its stamp. So an archiver that a service manager restarts cannot undo the operator's undoing.
 The order names the cluster's id. Otherwise the successor's own archiver, or a command that waits at reused addresses, would fence the new fleet.
 
-A wrong guess: that a promotion may always fence the old hosts directly. A drill that promotes a copy of the archive would then stop the live fleet. So it watches them first, and leaves them alone if they are still told of new cuts.
+A wrong guess: that a majority which has the order tells the rest in time. Raft is quicker than gossip: see [the bug](../bugs/fleet/fleet-archive-19-a-fenced-host-elected-an-unfenced-one.md).
+
+Another: that a promotion may always fence the old hosts directly. A drill that promotes a copy of the archive would then stop the live fleet. So it watches them first, and leaves them alone if they are still told of new cuts.
 
 A restore fences only with `--fence-old`. It does not refuse beside a live fleet, since that is the documented drill.
 
