@@ -104,15 +104,11 @@ func (c *cursor) delete(ctx context.Context, consumer string) error {
 // the same place, under a name of its own. When the consumer next reads, it uses the pardon up, and begins with the
 // events of that very read. A pardon counts only while the cursor has not moved.
 
-// pardon lets the consumer skip the events that are dropped until it next reads them, if it has fallen behind. It also
-// creates the cursor, if there is none.
+// pardon lets the consumer skip the events that are dropped until it next reads them, if it has fallen behind.
 func (c *cursor) pardon(ctx context.Context) error {
 	u, err := c.unread(ctx)
 	if err == nil && u.Lost > 0 { // No origin is needed to seek an event that is gone.
 		err = c.apply(ctx, state.Seek(c.slots, c.feed, state.PardonOf(c.consumer), state.Place{Number: u.Cursor()}))
-	}
-	if err == nil && u.New {
-		err = c.advance(ctx, 0, 0)
 	}
 	return err
 }

@@ -233,7 +233,11 @@ func handleUnread[E any](ctx context.Context, c *cursor, u state.Unread, handle 
 // Skip lets a consumer that has fallen behind go on with the oldest events that are kept when it next follows the feed. It
 // never gets those that were dropped.
 func (f *Feed[E]) Skip(ctx context.Context, client *Client, consumer string) error {
-	return f.eachCursor(ctx, client, consumer, func(ctx context.Context, c *cursor) error { return c.pardon(ctx) })
+	if err := f.eachCursor(ctx, client, consumer, func(ctx context.Context, c *cursor) error { return c.pardon(ctx) }); err != nil {
+		return err
+	}
+	// A new consumer gets its cursors only now, since the first of them ends its being new, even if this call is interrupted.
+	return f.eachCursor(ctx, client, consumer, func(ctx context.Context, c *cursor) error { return c.advance(ctx, 0, 0) })
 }
 
 // Drop deletes the cursors of a consumer that has stopped for good, so that status and the metrics no longer show it.

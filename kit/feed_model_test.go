@@ -237,6 +237,34 @@ func TestAConsumerCanStartAndSkipInAFeedThatKeepsDroppingEvents(t *testing.T) {
 	})
 }
 
+func TestAConsumerWhoseFirstStartWasInterruptedCanStartInAFullFeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, w := newDesk(t), newWarehouse()
+		check(t, d.events.Retain(t.Context(), d.Client(), 1))
+		d.publish(1, 2)
+		full := sandboxSlots.GroupOf(route.SlotOf("key"))
+		way := &failingWrites{memoryFleet: d.fleet, group: full}
+		if err := d.events.Follow(t.Context(), &Client{groups: way}, "warehouse", nil); !errors.Is(err, afloat.ErrUnknown) {
+			t.Fatal(err)
+		}
+		w.want(d, 2)
+	})
+}
+
+// failingWrites is a way to the groups on which the writes with a request id to one of them fail, after a while.
+type failingWrites struct {
+	*memoryFleet
+	group afloat.GroupID
+}
+
+func (f *failingWrites) Do(ctx context.Context, group afloat.GroupID, req afloat.Request) (afloat.Result, error) {
+	if group == f.group {
+		time.Sleep(time.Second)
+		return afloat.Result{}, afloat.ErrUnknown
+	}
+	return f.memoryFleet.Do(ctx, group, req)
+}
+
 // busyReads is a way to the groups on which each read takes a random time, and an event is published meanwhile.
 type busyReads struct {
 	*memoryFleet

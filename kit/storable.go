@@ -91,7 +91,8 @@ func declares(t reflect.Type, name string) bool {
 			return false
 		}
 		code := runtime.FuncForPC(method.Func.Pointer())
-		if code == nil || !strings.HasSuffix(strings.Replace(code.Name(), ")", "", 1), t.Name()+"."+name) || t.Name() == "" {
+		typeName, _, _ := strings.Cut(t.Name(), "[")
+		if code == nil || typeName == "" || !strings.HasSuffix(strings.NewReplacer(")", "", "[...]", "").Replace(code.Name()), typeName+"."+name) {
 			return false
 		}
 		file, _ := code.FileLine(code.Entry())

@@ -45,6 +45,29 @@ func (r *Receipt) UnmarshalBinary(data []byte) error {
 	return r.Time.UnmarshalBinary(data[1:])
 }
 
+// Stamped encodes all of itself, and Marked only the time that it embeds.
+type (
+	Stamped[T any] struct {
+		time.Time
+		Value T
+	}
+	Marked[T any] struct {
+		time.Time
+		Value T
+	}
+)
+
+func (s Stamped[T]) MarshalBinary() ([]byte, error) {
+	return fmt.Append(nil, s.Unix(), " ", s.Value), nil
+}
+
+func (s *Stamped[T]) UnmarshalBinary(data []byte) error {
+	var seconds int64
+	_, err := fmt.Sscan(string(data), &seconds, &s.Value)
+	s.Time = time.Unix(seconds, 0)
+	return err
+}
+
 func isStorable[T any]() (is bool) {
 	defer func() { is = recover() == nil }()
 	newCodec[T]()
@@ -91,7 +114,7 @@ func TestATypeThatWouldLoseAFieldCannotBeDeclared(t *testing.T) {
 	for name, is := range map[string]bool{
 		"hidden": isStorable[hidden](), "dated": isStorable[dated](), "datedWithin": isStorable[datedWithin](), "maybeDated": isStorable[maybeDated](),
 		"twoDates": isStorable[twoDates](), "twoEmbedded": isStorable[twoEmbedded](), "shadowed": isStorable[[]shadowed](), "renamed": isStorable[renamed](),
-		"noLimit": isStorable[noLimit](), "unpaid": isStorable[unpaid](),
+		"Marked": isStorable[Marked[int]](), "noLimit": isStorable[noLimit](), "unpaid": isStorable[unpaid](),
 		"zeroEuros": isStorable[zeroEuros](), "Chain": isStorable[Chain](), "shouted": isStorable[shouted](), "byTime": isStorable[map[time.Time]int64](),
 	} {
 		if is {
@@ -109,7 +132,7 @@ func TestATypeThatWouldLoseAFieldCannotBeDeclared(t *testing.T) {
 		}
 		tree struct{ Branches []tree }
 	)
-	if !isStorable[kept]() || !isStorable[tree]() || !isStorable[Receipt]() || !isStorable[Day]() {
+	if !isStorable[kept]() || !isStorable[tree]() || !isStorable[Receipt]() || !isStorable[Day]() || !isStorable[Stamped[int]]() {
 		t.Error("a type that is stored whole is refused")
 	}
 }
