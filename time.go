@@ -125,10 +125,10 @@ func (h *Host) clockPeers() []HostID {
 	return h.transport.Known()
 }
 
-// keepTimeIfNeeded has the host carry the agreed time from its start, if some kind cannot work without time. Any other
+// keepTimeIfNeeded has the host carry the agreed time from its start, if some kind asks for that. Any other
 // host begins to carry it when it first needs the time, or is asked for it.
 func (h *Host) keepTimeIfNeeded() {
-	if slices.ContainsFunc(h.config.Kinds, func(k Kind) bool { return k.MinProtocol >= raft.LevelTime }) {
+	if slices.ContainsFunc(h.config.Kinds, func(k Kind) bool { return k.Timed }) {
 		h.clocks.Keep()
 	}
 }

@@ -44,7 +44,7 @@ func (s *Service) open(storage Storage, log *slog.Logger, report func(afloat.Gro
 		return afloat.Kind{}, nil, fmt.Errorf("kit: %w", err)
 	}
 	return afloat.Kind{
-		Name: s.Name, Level: s.Level, MinLevel: s.MinLevel, MinProtocol: protocolWithTime, ConcurrentQueries: true, SetAside: db.SetAside,
+		Name: s.Name, Level: s.Level, MinLevel: s.MinLevel, MinProtocol: protocolWithTime, Timed: true, ConcurrentQueries: true, SetAside: db.SetAside,
 		Size: db.Size, Room: db.Room,
 		OpenDisk: func(_ context.Context, r statemachine.Replica) (statemachine.OnDisk, afloat.Stamp, error) {
 			return db.Open(r.Group, rules{s}, report)
