@@ -442,3 +442,119 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-94](bugs/storage/storage-94-a-backend-stayed-behind-in-a-move.md) | A backend that was put `--into` its own store stayed behind in a move. |
 | [storage-95](bugs/storage/storage-95-bolt-erases-a-log-in-one-batch.md) | Open: bolt deletes an erased log in one batch, which pauses every group. |
 | [storage-96](bugs/storage/storage-96-a-compaction-holds-up-the-eviction.md) | On a full disk, a compaction of Pebble could hold up the mirror's deletion. |
+
+## Since 0.1.0
+
+By area. Each file says what is left of its bug, and what its fix cost. Beside them: [the testers' reports](testing/testers-of-0.1.0), and [the checks that changed](testing/second-reading-of-the-first-fixes-of-0.1.0.md).
+
+- [adapter-1: a rejoin and a restart lost acknowledged writes](bugs/clients/adapter-1-a-rejoin-loses-writes.md)
+- [adapter-2: a merging snapshot store counted commands twice](bugs/clients/adapter-2-increments-count-twice.md)
+- [adapter-3: a store on the FSM's own files counted commands twice](bugs/clients/adapter-3-a-live-store-counts-twice.md)
+- [adapter-4: a server that returned after a recovery could take no snapshot](bugs/clients/adapter-4-no-snapshots-after-a-recovery.md)
+- [adapter-5: a Restore that the FSM rejected stopped every server for good](bugs/clients/adapter-5-a-rejected-restore.md)
+- [adapter-6: a second move served the first move's state](bugs/clients/adapter-6-a-second-move.md)
+- [adapter-7: an import hung after one restart](bugs/clients/adapter-7-an-import-hangs.md)
+- [adapter-8: a first server began an empty cluster beside an import](bugs/clients/adapter-8-an-empty-cluster-beside-an-import.md)
+- [adapter-9: a non-voter listed no servers during an import](bugs/clients/adapter-9-a-non-voter-lists-no-servers.md)
+- [adapter-10: an import spread a damaged entry, or brought the old state back](bugs/clients/adapter-10-a-damaged-or-outdated-import.md)
+- [adapter-11: AddVoter succeeded for a server without a vote](bugs/clients/adapter-11-addvoter-succeeds-early.md)
+- [adapter-12: Recover never ended if the FSM declined a snapshot](bugs/clients/adapter-12-recover-never-ends.md)
+- [adapter-13: reads hung after a change of leader](bugs/clients/adapter-13-reads-hang-after-an-election.md)
+- [adapter-14: Snapshot failed without a quorum, and skipped the FSM without a new entry](bugs/clients/adapter-14-snapshot-needs-a-quorum.md)
+- [adapter-15: connections broke every ten seconds](bugs/clients/adapter-15-a-left-deadline.md)
+- [adapter-16: a snapshot failed although it was stored](bugs/clients/adapter-16-a-busy-snapshot-store.md)
+- [adapter-17: FSM.Restore could not reach the store's reader](bugs/clients/adapter-17-the-stores-own-reader.md)
+- [adapter-18: indexes and term were 0 after a shutdown](bugs/clients/adapter-18-status-after-a-shutdown.md)
+- [adapter-19: a good backup could not be restored if the FSM took over an election timeout](bugs/clients/adapter-19-a-slow-restore-never-commits.md)
+- [adapter-20: a failed Restore stops the leader of a new cluster whose FSM declines snapshots (open)](bugs/clients/adapter-20-no-state-to-go-back-to.md)
+- [adapter-21: a server that was rolled back after an uncommitted Restore skipped commands](bugs/clients/adapter-21-a-rollback-after-a-trial.md)
+- [A proxy let viewers, consumers and retired hosts read and write every key](bugs/clients/wrappers-1-roles-at-a-proxy.md)
+- [An applied ONCE was answered "not run" when it was resent](bugs/clients/wrappers-2-an-applied-write-called-not-run.md)
+- [The Python wrapper changed keys and values, and resent a write](bugs/clients/wrappers-3-a-command-in-one-string.md)
+- [Reading from replicas broke the order of wrapped clients](bugs/clients/wrappers-4-reads-from-replicas.md)
+- [A wrapped ioredis 5 hung after one broken connection](bugs/clients/wrappers-5-ioredis-hangs.md)
+- [The wrapper of node-redis dropped timeouts, and the order behind an abort](bugs/clients/wrappers-6-node-redis-cancellation.md)
+- [Every wrapped write failed under go-redis's full-duplex AutoPipeline](bugs/clients/wrappers-7-full-duplex.md)
+- [The Go wrapper did not call a resent ONCE unknown](bugs/clients/wrappers-8-a-resend-that-cannot-connect.md)
+- [A long pipeline of go-redis ended as unknown on a healthy fleet](bugs/clients/wrappers-9-a-long-pipeline.md)
+- [A library that resends could write as the user no-resend](bugs/clients/wrappers-10-no-resend-with-a-library-that-resends.md)
+- [fleet-archive-1: a restore gave old log to a build that had not run it](bugs/fleet/fleet-archive-1-old-log-on-a-new-build.md)
+- [fleet-archive-2: an archiver wrote cuts that nothing reads](bugs/fleet/fleet-archive-2-a-free-name.md)
+- [fleet-archive-3: a standby, or a refused promotion, deleted the last copy](bugs/fleet/fleet-archive-3-a-standby-lost-its-copy.md)
+- [fleet-archive-4: other files were taken for the tools' own](bugs/fleet/fleet-archive-4-loose-names.md)
+- [fleet-archive-5: one cut from a fast clock broke `--at`](bugs/fleet/fleet-archive-5-a-clock-that-was-ahead.md)
+- [fleet-archive-6: `--inconsistent` served moved slots empty](bugs/fleet/fleet-archive-6-inconsistent-lost-slots.md)
+- [fleet-archive-7: a backup of the kit was not one moment](bugs/fleet/fleet-archive-7-a-backup-was-no-moment.md)
+- [fleet-archive-8: a backup or a cut left out one of the application's own groups](bugs/fleet/fleet-archive-8-an-own-group-left-out.md)
+- [fleet-archive-9: the old fleet acknowledged writes after a promotion](bugs/fleet/fleet-archive-9-the-old-fleet-served-on.md)
+- [fleet-archive-10: a group that had stopped or hung spoiled the archive of all](bugs/fleet/fleet-archive-10-a-stopped-group.md)
+- [fleet-archive-11: a restarted archiver reported its lag from 0](bugs/fleet/fleet-archive-11-the-lag-began-again.md)
+- [fleet-archive-12: a slow or stalled bucket stopped the archive, or the writes](bugs/fleet/fleet-archive-12-slow-buckets.md)
+- [fleet-archive-13: a promotion fenced before it found a wrong key](bugs/fleet/fleet-archive-13-fenced-with-a-wrong-key.md)
+- [fleet-archive-14: a full archive could not be pruned](bugs/fleet/fleet-archive-14-a-full-volume.md)
+- [fleet-archive-15: the archiver built on a lost object](bugs/fleet/fleet-archive-15-a-lost-object.md)
+- [fleet-archive-16: with a frozen host, splits left no restorable cut](bugs/fleet/fleet-archive-16-a-frozen-host-and-splits.md)
+- [fleet-archive-17: a host's backup did not record that its replicas differed](bugs/fleet/fleet-archive-17-an-import-forgot-a-difference.md)
+- [fleet-archive-18: a host that restarted on 0.0.6 served during a restore](bugs/fleet/fleet-archive-18-the-baseline-served-in-a-restore.md)
+- [fleet-archive-19: a fenced fleet acknowledged writes](bugs/fleet/fleet-archive-19-a-fenced-host-elected-an-unfenced-one.md)
+- [fleet-archive-20: a fence of 0.1.0 stopped a live fleet](bugs/fleet/fleet-archive-20-an-old-fence-stopped-a-live-fleet.md)
+- [fleet-trust-1: hosts that had passed went back on probation](bugs/fleet/fleet-trust-1-passed-hosts-went-back-on-probation.md)
+- [fleet-trust-2: a canary that was cut off passed uncompared](bugs/fleet/fleet-trust-2-a-cut-off-canary-passed.md)
+- [fleet-trust-3: a rollback kept a faulty state in silence](bugs/fleet/fleet-trust-3-back-kept-a-faulty-state.md)
+- [fleet-trust-4: a build that had been caught served again](bugs/fleet/fleet-trust-4-a-caught-build-served-again.md)
+- [fleet-trust-5: a second attempt from 0.0.6 had no probation](bugs/fleet/fleet-trust-5-a-second-attempt-had-no-probation.md)
+- [fleet-trust-6: new hosts and new disks stayed on probation, until groups stopped](bugs/fleet/fleet-trust-6-joiners-and-new-disks-stayed-on-probation.md)
+- [fleet-trust-7: safe-to-stop, status and readiness ignored probation](bugs/fleet/fleet-trust-7-safe-to-stop-ignored-probation.md)
+- [fleet-trust-8: host end-probation always panicked](bugs/fleet/fleet-trust-8-end-probation-panicked.md)
+- [fleet-trust-9: an old disk's log was run by a later build, and served](bugs/fleet/fleet-trust-9-an-old-disk-ran-old-log-on-a-new-build.md)
+- [fleet-trust-10: a build that came by hand, or by a restart, was never compared](bugs/fleet/fleet-trust-10-builds-outside-rollouts-were-unchecked.md)
+- [fleet-trust-11: a comparison that could not decide let the rollout go on](bugs/fleet/fleet-trust-11-an-undecided-comparison-passed.md)
+- [fleet-trust-12: a faulty canary stopped a sound group beside a new disk](bugs/fleet/fleet-trust-12-a-faulty-canary-stopped-a-sound-group.md)
+- [fleet-trust-13: a canary's wrong replies survived, and answered retries](bugs/fleet/fleet-trust-13-a-canarys-replies-survived.md)
+- [fleet-trust-14: a fix was blamed for the faulty build's states](bugs/fleet/fleet-trust-14-a-fix-was-blamed.md)
+- [fleet-trust-15: from the third rollout on, a faulty canary stopped its groups](bugs/fleet/fleet-trust-15-a-third-rollout-stopped-groups.md)
+- [fleet-trust-16: an old disk, or a damaged note, ended a probation](bugs/fleet/fleet-trust-16-a-stale-directory-or-a-damaged-note-ended-a-probation.md)
+- [fleet-trust-17: the last old replica was restarted uncompared](bugs/fleet/fleet-trust-17-the-last-old-replica-was-not-compared.md)
+- [fleet-trust-18: results that varied by chance stopped a sound group](bugs/fleet/fleet-trust-18-varying-results-stopped-a-group.md)
+- [fleet-trust-19: a build that had been caught admitted itself](bugs/fleet/fleet-trust-19-a-caught-build-admitted-itself.md)
+- [fleet-trust-20: a new copyset on a later build got no replicas, or admitted itself](bugs/fleet/fleet-trust-20-a-new-copyset-on-a-later-build.md)
+- [fleet-trust-21: beside 0.0.6 with certificates, the second host never matched](bugs/fleet/fleet-trust-21-a-leader-of-006-refused-checksums.md)
+- [fleet-trust-22: a practice rollback made a later faulty canary the reference](bugs/fleet/fleet-trust-22-a-return-outlived-its-rollout.md)
+- [The fix for a panic ran answered payments again, and made money](bugs/fleet/fleet-trust-b-1-a-fix-runs-answered-commands-again.md)
+- [A commit went on when its rehearsal had tried nothing](bugs/fleet/fleet-trust-b-2-an-unrehearsed-commit.md)
+- [A migration ran before the commit](bugs/fleet/fleet-trust-b-3-a-migration-before-the-commit.md)
+- [Status called the way back open, and the rollback failed](bugs/fleet/fleet-trust-b-4-the-way-back-was-not-open.md)
+- [After a handler had hung, the rollout of its fix took a host down](bugs/fleet/fleet-trust-b-5-a-stuck-handler-kept-its-host-down.md)
+- [A kill for lack of memory was not counted as a crash](bugs/fleet/fleet-trust-b-6-a-kill-for-memory.md)
+- [A full disk stopped every host of a kit service, and kept them from starting](bugs/kit/limits-1-a-full-disk-stops-every-host.md)
+- [A returning host filled the disks of the healthy ones](bugs/kit/limits-2-a-returning-host-fills-the-others.md)
+- [Open cuts held memory, and each cut held up writes](bugs/kit/limits-3-cuts-hold-memory.md)
+- [Timers that fall due together hold up their group (mended in part)](bugs/kit/limits-4-timers-stop-their-group.md)
+- [money-1: payments after a forced recovery were debited and never credited](bugs/kit/money-1-payments-vanish-after-a-recovery.md)
+- [money-2: wrong clocks fired timers early, or stopped payments](bugs/kit/money-2-wrong-clocks-move-the-time.md)
+- [money-3: a timed write got a false `ErrLevel` after a restart](bugs/kit/money-3-false-errlevel.md)
+- [money-4: accepted types stored an amount as 0](bugs/kit/money-4-types-that-drop-amounts.md)
+- [money-5: a retry paid twice](bugs/kit/money-5-a-retry-in-time-pays-twice.md)
+- [money-6: with `recover` in a handler, a refused payment was made](bugs/kit/money-6-refused-but-paid.md)
+- [money-7: "not applied" of a write that had run](bugs/kit/money-7-not-applied-of-a-write-that-ran.md)
+- [money-8: a peek's index was lower than what it saw](bugs/kit/money-8-a-peeks-index-too-low.md)
+- [money-9: one wrong date, or one malformed request, stopped a group for good](bugs/kit/money-9-input-that-stops-a-group.md)
+- [money-10: a client's certificate did not count as a credential](bugs/kit/money-10-a-client-is-a-stranger.md)
+- [money-11: no consumer could start in a full feed](bugs/kit/money-11-no-consumer-can-join-a-full-feed.md)
+- [money-12: after a split, a new consumer got a key's events in the wrong order](bugs/kit/money-12-events-out-of-order.md)
+- [money-13: a late write undid `Feed.Seek`](bugs/kit/money-13-a-late-write-moves-a-cursor.md)
+- [money-14: clients and couriers lost track of the hosts](bugs/kit/money-14-clients-lose-the-hosts.md)
+- [money-15: a cut changed, was called lost, or gave up early](bugs/kit/money-15-cuts-lost-or-changed.md)
+- [money-16: large commands starved a client's small ones](bugs/kit/money-16-large-commands-starve-small-ones.md)
+- [money-17: keys that had moved depended on their first group for ever](bugs/kit/money-17-moved-keys-need-their-old-group.md)
+- [money-18: `init` blamed the network, and status missed slots with two groups](bugs/kit/money-18-status-lacked-the-cause.md)
+- [money-19: two errors were passed on as final, though a retry would have succeeded](bugs/kit/money-19-final-errors-that-were-not.md)
+- [money-20: nine faults in the first fixes of the kit](bugs/kit/money-20-faults-of-the-first-fixes.md)
+- [proxy-1: a proxy collapsed under ordinary pipelines](bugs/service/proxy-1-collapse-under-pipelines.md)
+- [proxy-2: a flooded proxy refused late, and took three times its budget](bugs/service/proxy-2-late-refusals-and-memory.md)
+- [storage-97: a file that could not be read counted as absent](bugs/storage/storage-97-an-unread-file-counted-as-absent.md)
+- [storage-98: a later step ran although an earlier one had failed](bugs/storage/storage-98-a-later-step-ran-after-a-failure.md)
+- [storage-99: a damaged last batch was not put back from its copy](bugs/storage/storage-99-a-damaged-last-batch-was-not-put-back.md)
+- [storage-100: two guarantees that had been traded for speed](bugs/storage/storage-100-two-trades-for-speed.md)
+- [storage-101: a bad sector in a file that could be written again took the host out](bugs/storage/storage-101-bad-sectors-in-what-can-be-written-again.md)
+- [storage-102: after a failed sync, an idle host on Pebble went on as healthy](bugs/storage/storage-102-an-idle-host-outlived-its-backend.md)

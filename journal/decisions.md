@@ -2,6 +2,19 @@
 
 One file for each decision: the problem, the options with their figures, what failed, and the wrong guesses.
 
+**Since 0.1.0**
+- [A backup at one moment](design/a-backup-at-one-moment.md)
+- [Which program may apply an archive's log](design/archive-programs.md)
+- [The hosts carry the agreed time](design/carried-time.md)
+- [Fencing a fleet that was replaced](design/fencing-a-fleet.md)
+- [What the FSM holds under the adapter for hashicorp/raft](design/hashicorp-what-the-fsm-holds.md)
+- [Cursors without a new level](design/kit-cursors.md)
+- [How a proxy's connections share its requests and its memory](design/proxy-shares.md)
+- [Rehearsing an idle fleet](design/rehearsing-an-idle-fleet.md)
+- [Where the fix for a stopped group starts](design/stopped-groups.md)
+- [Timers that are due together: why the cure needs a protocol level](design/timers-that-are-due-together.md)
+- [Trust: a replica serves only on evidence](design/trust.md)
+
 **Since f88932a2**
 - [ordered-histories](design/ordered-histories.md) and [an-import-is-another-cluster](design/an-import-is-another-cluster.md): what replaced the rules on rival recoveries and rehearsals.
 - [salvage](design/salvage.md), [sums-of-what-the-mirror-was-given](design/sums-of-what-the-mirror-was-given.md) and [earlier-formats](design/earlier-formats.md): damaged and old stores.
