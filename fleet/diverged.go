@@ -136,6 +136,19 @@ func CheckExport(c afloat.Config) error {
 	if err := checkPassed(c); err != nil {
 		return err
 	}
+	return checkUndisputed(c)
+}
+
+// CheckKeptExport is [CheckExport] for [afloat.ExportKept]. Outside a rollout, a probation says nothing of a kept
+// backend, which the host no longer runs on.
+func CheckKeptExport(c afloat.Config) error {
+	if dir := readCache(c).dir; dir != nil && dir.Rollout == nil {
+		return checkUndisputed(c)
+	}
+	return CheckExport(c)
+}
+
+func checkUndisputed(c afloat.Config) error {
 	var groups []afloat.GroupID
 	data, err := afloat.ReadNote(c, divergedNote)
 	if err != nil || json.Unmarshal(data, &groups) != nil || len(groups) == 0 {

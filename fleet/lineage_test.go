@@ -117,10 +117,28 @@ func TestAnExportOfAHostOnProbationIsPartial(t *testing.T) {
 		f.leaveCanaryOnProbation()
 		f.stop(1)
 		f.mustFail(CheckExport(f.config(1, "v2")), afloat.ErrPartialBackup, "on probation")
+		named := f.config(1, "v2")
+		named.Cluster = f.file.Name
+		f.mustFail(CheckKeptExport(named), afloat.ErrPartialBackup, "on probation")
 		f.must(f.start(1, "v2"))
 		f.awaitHealth()
 		f.must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{1}}))
 		f.stop(1)
 		f.must(CheckExport(f.config(1, "v2")))
+	})
+}
+
+// The host has no peer to be compared with.
+func TestOutsideARolloutAProbationDoesNotMakeTheExportOfAKeptBackendPartial(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.stop(1, 2, 3)
+		f.must(f.start(1, "v2"))
+		f.stop(1)
+		c := f.config(1, "v2")
+		c.Cluster = f.file.Name
+		f.mustFail(CheckExport(c), afloat.ErrPartialBackup, "on probation")
+		f.must(CheckKeptExport(c))
 	})
 }

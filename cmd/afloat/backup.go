@@ -69,14 +69,15 @@ func exportCommand() *cobra.Command {
 	kept := cmd.Flags().Bool("kept", false, "export the former authority that a rollback with --allow-stale has kept")
 	which := whichFlag(cmd)
 	return offline(cmd, func(c afloat.Config) error {
-		export := afloat.ExportStore
+		export, check := afloat.ExportStore, fleet.CheckExport
 		if *kept || *which != "" {
 			export = func(c afloat.Config, w io.Writer) error { return afloat.ExportKept(c, *which, w) }
+			check = fleet.CheckKeptExport
 		}
 		return writeWhole(cmd, *out, func(w io.Writer) error {
 			err := export(c, w)
 			if err == nil || errors.Is(err, afloat.ErrPartialBackup) {
-				err = errors.Join(err, fleet.CheckExport(c)) // even after a failure
+				err = errors.Join(err, check(c))
 			}
 			if err != nil {
 				return err

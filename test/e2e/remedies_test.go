@@ -88,6 +88,7 @@ var notRemedies = []string{"host", "door", "supervise", "console", "archive", "s
 func TestEveryRemedyThatIsNamedRuns(t *testing.T) {
 	r := newRig(t, local.Options{Hosts: 3, Groups: 2})
 	r.succeeds(newProgram, "local", "add", "--dir", r.Dir, "--zone", "a", "--release", local.Old)
+	defer r.succeeds(newProgram, "local", "down", "--dir", r.Dir) // The rig does not know of that host.
 	dir, stopped := t.TempDir(), false
 	paths := map[string]string{"store": r.data(3), "program": newProgram}
 	for _, remedy := range remedies {
