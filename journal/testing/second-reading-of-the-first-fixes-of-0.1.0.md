@@ -35,3 +35,34 @@ The reader is a model that wrote none of these changes. It read every hunk that 
 | the stage `readiness` | The operator accepts a restored or emptied store before the next host goes down, as promise 78 requires. It passed its one run. |
 | the stage `behind-doors-passwords` | It reads the proxy's metrics with TLS and the password. It now runs to its end, and **failed its one run** on promise 114: two pipelines lost their connections while the password's file was emptied and half written. That was not traced. |
 | the scripts `clients/6` and `review/10` | They take the redis-py that the tests install, where they needed a variable. |
+
+## A further reading, up to commit b6af6387
+
+Another model, which wrote none of these changes, read the later ones, those in the table above, and the six tests of 0.1.0 whose names are gone. It ran nothing, and its verdicts are model-labelled. No existing script or planted bug changed after 2ca76746. Changes that only follow new arguments or split a helper are not listed.
+
+| check | change | as strict? |
+|---|---|---|
+| the stage `readiness` | After a restored or emptied store, it waits for a healthy status and accepts the store. | **Weaker.** The acceptance is needed. But in those two rounds the next host no longer goes down as soon as `/readyz` allows, so a spoiled host that is ready too early could pass. Accepting just before the next disk is lost would keep that. |
+| `TestOnlyASoleVoterWhoseTwoClocksAgreeDoesWithoutOtherHosts` | The monotonic clock jumps ahead, where the wall clock did. | **Weaker.** The old case is now served by design, with the carried time. No test of the package checks that time for a sole voter; the new test of jumping wall clocks has two hosts. |
+| `TestABacklogOfTimersIsReadInFewScans`, now `TestABacklogOfTimersSortsNoOtherChanges` | No other change may be sorted, where 20 scans were allowed. It has 2,000 timers, where it had 50,000, and forces no write-back. | Stricter for other changes. **Weaker** for the timers' own index, whose scans nothing counts. |
+| `TestAResultThatDiffersByChanceStopsNoGroup` | It writes through the old replica, with retries, where it read once from a new one. It is no longer expected to fail. | **Weaker in one demand:** the new replicas need not answer. That is sound, since they may be the faulty ones. The 5 s are the same, and the write, the halt and the rollback are new demands. |
+| `TestADatedIDNeverRunsTwice`, now `TestAnExpiringIDNeverRunsTwiceThoughKeepIDsIsRaised` | It follows the new call, and raises `KeepIDs` after the first attempt. | Stricter for the new bug, with an exact answer at each step as before. **Slightly weaker** otherwise: no case keeps `KeepIDs` constant, and the id that must be refused is 23 hours beyond the limit, where it was 30 minutes. |
+| `TestHostsThatRestartOnTheBaselineDuringARestoreFoundNoGroup` | It was renamed `TestTheBaselineOpensNoStoreDuringARestoreAndEachAfterIt`. | Stricter in its demand, since 0.0.6 must refuse the store. **Slightly weaker** in its timing: the hosts were killed at once, and now only when all know of the restore. |
+| `TestADenseHostReplaysItsShortLogsWithoutLoadingEach` | At most 128 reads are excused while the store opens. | Stricter than at the first reading: a store that read all 1,100 logs fails. **Slightly weaker** than in 0.1.0, which allowed none. |
+| `TestAnArchiveIsPrunedByAgeAndAFenceEndsIt` | The writer runs at the fence again, and the archiver must end with `ErrFenced`. | Stricter, also than in 0.1.0. |
+| the stage `archived-payments` | The archiver must have fenced its fleet. The stage undoes that, and then heals and checks the fleet. | Stricter. |
+| `TestABackupWithCutsIsOneMomentForAClientThatWritesToGroupsInTurn` | It writes every 1 ms, where it wrote every 7 ms. | Stricter. |
+| `TestAGroupWithoutAQuorumIsNamedAndTheOthersLogIsStillCopied` | It calls `AcceptBehind`, and checks which state machines are told. | Stricter. |
+| `TestEachCommandFiresTheEarliestTimersThatAreDue`, `TestATypeThatWouldLoseAFieldCannotBeDeclared` | The first has write-backs among its commands, and the second more types. | Stricter. |
+| `TestAKeyThatHasMovedDoesNotNeedItsEarlierGroup` | The earlier group's replica knows of no move, where it was up to date. | Stricter. |
+| the walk in `fleet/trust_sweep_test.go` | While a host is on probation, it always stops the one that leads most. | Yes. The limit and the demand are the same. It gives up a random victim in those states for the likeliest to stop a group. |
+| `TestOneOldReplicaAloneHaltsTheRolloutAndRefillsNothing`, `TestTheLastRightStateIsNotSetAsideWhenTheNewBuildComesToItsHost` | The host restarts by hand, since a rollout now halts before that. | Yes. No assertion changed, and `TestOldReplicasAreComparedBeforeTheLastTwoAreRestarted` demands the earlier halt. |
+| `TestTheOldBuildRefillsWhatACanaryHasLeftThoughAPeerWasDownAtFirst` | It erases the note of the probation. | Yes, for the path that compares. The new path, with the note, is met in `TestNoRetryGetsAReplyOfABuildThatNeverPassed`, but with every peer up. |
+| `TestNeitherAPlainForwardNorACommitDowngradesAHost` | It waits for health before the commit that must succeed. | Yes. Every refusal is demanded as before. |
+| `TestAPipelineCountsOnceThoughItsRepliesAreTooLargeForTheLink` | It sets `ContextTimeoutEnabled`. | Yes. That keeps the timeout in force, which the wrapper would now renew. |
+| `TestAHostWhoseDatabaseFailsStopsAndIsMendedByARestart` | Writes fail with `EROFS`, where they failed with `ENOSPC`. | Yes. A full disk must no longer stop a host, so the test needs another fault. |
+| `TestSomeSurvivorCanRecoverAGroupWhoseLeaderDiedInAChangeOfMembers` | It waits for the entry that demotes the leader. | Yes. The demand is the same, and it is expected to fail with "both refuse". |
+| `TestALeaderWithASlowLinkDoesNotSetItsGroupsPace`, `TestALeaderWithAMildlySlowDiskDoesNotSetALoneWritersPace` | Deleted. | Yes. The first two tests of `slow_leader_test.go` have the same loads and limits, skip no case, and need no build tag. |
+| the stage `behind-doors-passwords` | It reads the metrics with TLS and the password. | Yes. No demand changed. This reading did not trace its failure on promise 114 either. |
+| the scripts `clients/6` and `review/10` | They take the redis-py that the tests install. | Yes. Their loads and checks are the same. |
+| `TestAWriteThatSharesAFlushIsLostUnlessItOverwrites`, `TestTwoClocksThatDisagreeGiveNoTime`, `TestAKindThatCannotBeComparedRollsWithoutAnAlarm` | The first is now `TestAWriteWithoutASyncOfItsOwnIsLost`, the second ends in `IfNobodyCarriesIt`, and the third was split. | The first table judges them. They were not read again. |
