@@ -558,3 +558,4 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [storage-100: two guarantees that had been traded for speed](bugs/storage/storage-100-two-trades-for-speed.md)
 - [storage-101: a bad sector in a file that could be written again took the host out](bugs/storage/storage-101-bad-sectors-in-what-can-be-written-again.md)
 - [storage-102: after a failed sync, an idle host on Pebble went on as healthy](bugs/storage/storage-102-an-idle-host-outlived-its-backend.md)
+- [storage-103: the export of a kept backend was called partial](bugs/storage/storage-103-a-kept-export-was-called-partial.md)
