@@ -44,7 +44,10 @@ func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, e
 		return takers(id) && !deaf(id) && !s.reports[id].Replicas.Draining && !s.reports[id].OnProbation
 	}
 	plan.sharing = slices.DeleteFunc(append(except(work.wishing, work.owed...), work.owed...), func(id afloat.HostID) bool {
-		return !takes(id) || s.dir.isLate(s.reports[id]) || !s.reports[id].WantsShare && !slices.Contains(work.owed, id)
+		if !takes(id) || s.dir.Rollout != nil && s.dir.triesOut(s.reports[id]) { // Only the rollout brings its build to more groups.
+			return true
+		}
+		return s.dir.isLate(s.reports[id]) || !s.reports[id].WantsShare && !slices.Contains(work.owed, id)
 	})
 	groups, doubts := s.dir.all(), s.doubts()
 	plan.blocked = s.replaceDead(groups, doubts, work.dead, takes, deaf)

@@ -78,7 +78,11 @@ func (r rig) readOn(id afloat.HostID, key string) string {
 	client := hostClient(&redis.Options{Addr: r.Hosts()[id-1].Client, PoolSize: 1, ReadTimeout: patience})
 	defer client.Close()
 	r.check(client.ReadOnly(r.ctx).Err())
-	value, err := client.Get(r.ctx, key).Result()
-	r.check(err)
-	return value
+	var got *redis.StringCmd
+	r.eventually("the host's probation ends", func() bool { // Until then, it redirects reads.
+		got = client.Get(r.ctx, key)
+		return !redis.HasErrorPrefix(got.Err(), "MOVED")
+	})
+	r.check(got.Err())
+	return got.Val()
 }
