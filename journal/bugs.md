@@ -233,6 +233,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [flakes-121](bugs/flakes/flakes-121-fleets-on-overloaded-cores.md) | Four tests of fleets fail on overloaded cores. Not changed. |
 | [flakes-122](bugs/flakes/flakes-122-packets-that-no-host-sends.md) | The tests' hosts used segments of 64 KB, which the kernel held back. |
 | [flakes-123](bugs/flakes/flakes-123-a-table-that-a-compaction-had-just-begun.md) | A test damaged a table that a compaction had only begun. |
+| [flakes-124](bugs/flakes/flakes-124-a-mutex-stopped-the-fake-clock.md) | A wait for a mutex stopped the fake clock, so a test of a full disk hung. |
 | [flakes-124](bugs/flakes/flakes-124-a-status-of-several-instants.md) | A test took a status for the view of one instant. |
 | [flakes-100](bugs/flakes/flakes-100-a-log-read-too-early.md) | Three tests of the transport read the log before it was written. |
 | [flakes-101](bugs/flakes/flakes-101-a-run-of-short-waits.md) | A run of short waits sent a large write to a busy host too often. |

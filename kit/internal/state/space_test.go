@@ -19,6 +19,8 @@ func TestAFullDiskMakesWritesWaitAndLetsTheDatabaseOpenAgain(t *testing.T) {
 		n := uint64(0)
 		write := func() error {
 			n++
+			// The last write-back ends by taking the machine's mutex. The fake clock stands still while it waits for that.
+			synctest.Wait()
 			return errors.Join(countOnce(m, n, noise(n, 20<<10)), db.sync())
 		}
 		for range 50 {
