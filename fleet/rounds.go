@@ -68,11 +68,16 @@ func (r *rounds) begin() {
 	})
 }
 
+// await returns the request's outcome. It prefers an answer that has come to the end of ctx.
 func (q *inquiry) await(ctx context.Context) (*Report, error) {
 	select {
 	case <-q.done:
-		return q.report, q.err
 	case <-ctx.Done():
+	}
+	select {
+	case <-q.done:
+		return q.report, q.err
+	default:
 		return nil, ctx.Err()
 	}
 }

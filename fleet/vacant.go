@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -56,15 +57,30 @@ func (s *survey) problemsForRollouts() []string {
 	return rest.problems(rest.summary())
 }
 
-// hastyWithVacant returns a function that gives the timeout for each host's report. A machine without power never
-// replies, and a command polls the fleet many times. So a host that missed the last poll, and holds no replica, gets
-// only the short timeout that status uses. dir may be nil.
-func (c *Client) hastyWithVacant(dir *Directory, timeout time.Duration) func(afloat.HostID) time.Duration {
+// vacantGrace is how much longer than for all other hosts a controller waits for a host that seems to be vacant.
+const vacantGrace = 100 * time.Millisecond
+
+// splitVacant separates from some hosts those that seem to be vacant: they hold no replica according to dir, and have
+// not answered since a poll of the whole fleet found them silent. dir may be nil.
+//
+// A machine without power never replies, and a command polls the fleet many times. So a controller still asks such a
+// host in each poll, with the full timeout, but does not wait for that. An answer that comes late makes the next poll
+// wait for the host again. See journal/design/dead-hosts-in-rollouts.md.
+func (c *Client) splitVacant(dir *Directory, hosts []Host) (others, vacant []Host) {
 	holders := sync.OnceValue(dir.holders)
-	return func(id afloat.HostID) time.Duration {
-		if silent, _ := c.wasSilent.Load(id); silent == true && timeout > c.timeout && dir != nil && dir.founded() && !holders()[id] {
-			return c.timeout
+	for _, h := range hosts {
+		if silent, _ := c.wasSilent.Load(h.ID); silent == true && len(hosts) > 1 && dir != nil && dir.founded() && !holders()[h.ID] {
+			vacant = append(vacant, h)
+		} else {
+			others = append(others, h)
 		}
-		return timeout
 	}
+	return others, vacant
+}
+
+// awaitVacant adds the answers of the hosts that seem to be vacant, as far as they come within vacantGrace.
+func (s *survey) awaitVacant(ctx context.Context, vacant []Host, asked []*inquiry) {
+	ctx, cancel := context.WithTimeout(ctx, vacantGrace)
+	defer cancel()
+	s.await(ctx, vacant, asked)
 }

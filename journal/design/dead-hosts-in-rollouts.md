@@ -52,6 +52,10 @@ The first passed, with a longest pause of 1.5 s. The second is undecided: six pa
 
 In the first run every survey waited 5 s for the machines without power. Since then a host that was silent before, and holds nothing, gets 1 s. What that gains alone was not measured.
 
+That still cost a rollout of thirty hosts 19 s before its first wave, and 5 s between waves, where the polls that share their requests had kept the long timeout.
+Now such a host is asked with the full timeout, but a poll waits for it only 100 ms longer than for the others. A late answer makes the next poll wait again, so a host that returns and takes 2 s to report is found, which the timeout of 1 s never did.
+The first poll of a command still waits in full, for up to 8 s, since a route that is asleep looks the same. Not asking at all would miss a host that returns.
+
 ## What is left
 
 - A wave waits for its own hosts to be taken for dead: up to 60 s, or 150 s in a restart. Giving up sooner would take a slow start for a death.
