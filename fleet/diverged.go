@@ -8,11 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
@@ -220,72 +216,4 @@ func divergedAdvice(groups []afloat.GroupID) string {
 	return fmt.Sprintf("the replicas' states differ in %s; `afloat group checksum` shows which. If a release is at fault, leave it first. "+
 		"Then stop a host that is wrong, move its files away, start it, and run that command again. "+
 		"If equal states need not give equal snapshots, set Kind.Checksum or Kind.SnapshotsVary", listed("group", groups))
-}
-
-// sharesOf returns how many small groups may be compared in place of one large group, given the number of groups per
-// host. Comparing a small group is mostly waiting for its followers. The hosts can run that many hashes at once: see
-// package background.
-func sharesOf(groups int) int64 { return int64(min(max(groups/32, 1), 64)) }
-
-// bytesToHash returns a group's weight in the limit on concurrent hashing. That is its estimated size, clamped between
-// least and hashedBytes. r may be nil.
-func (r *Replica) bytesToHash(least int64) int64 {
-	if r == nil || r.ThinSnapshot {
-		return hashedBytes
-	}
-	return min(max(r.SnapshotBytes+r.LogBytes, least), hashedBytes)
-}
-
-// compareAll compares the replicas of every group that has a leader, and returns the reasons that block committing the
-// rollout. The fleet directory's group is compared only if it is known to differ. Hashing is not rate limited, so each
-// host hashes only a few groups at a time, unless they are small. compareAll stops once paused returns an error.
-func (c *Client) compareAll(ctx context.Context, s *survey, paused func() error) (reasons []string, err error) {
-	groups := slices.DeleteFunc(append(s.groups(), s.unlistedWithLeaders()...), func(p Placement) bool {
-		return p.Group == DirectoryGroup && s.diverged()[p.Group] == nil || s.snapshotsVary(p)
-	})
-	results := make([]Checksums, len(groups))
-	unpaused, stop := context.WithCancel(ctx)
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	defer stop()
-	watching.Go(func() {
-		defer stop()
-		for paused() == nil {
-			if sleep(unpaused, watchGap) != nil {
-				return
-			}
-		}
-	})
-	work, going := errgroup.WithContext(unpaused)
-	room, shares := semaphore.NewWeighted(int64(min(max(4, len(s.reports)/2), 64))*hashedBytes), sharesOf(len(groups)/len(s.reports))
-	for i, p := range groups {
-		bytes := s.leads[p.Group].bytesToHash(hashedBytes / shares)
-		if paused() != nil || room.Acquire(going, bytes) != nil {
-			break
-		}
-		c.waiting(s.began, fmt.Errorf("the replicas of %d groups of %d are still to be compared", len(groups)-i, len(groups)))
-		work.Go(func() (err error) {
-			defer room.Release(bytes)
-			if results[i], err = c.compare(going, s, p, true); err != nil {
-				return fmt.Errorf("the replicas of %s could not be compared: %w", groupName(p.Group), err)
-			}
-			return nil
-		})
-	}
-	failure := work.Wait()
-	differing := s.diverged()
-	for _, sums := range results {
-		if sums.Equal {
-			delete(differing, sums.Group)
-		} else if sums.Differ() {
-			differing[sums.Group] = nil
-		}
-	}
-	if len(differing) > 0 {
-		reasons = append(reasons, divergedAdvice(sortedKeys(differing)))
-	}
-	if failure != nil {
-		reasons = append(reasons, failure.Error())
-	}
-	return reasons, cmp.Or(context.Cause(ctx), paused())
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/rehearsal"
@@ -45,10 +44,10 @@ func (c *Client) Rehearse(ctx context.Context, o rehearsal.Options) (rehearsal.R
 	if err != nil {
 		return rehearsal.Report{}, err
 	}
-	return c.rehearse(ctx, s, o, nil)
+	return c.rehearse(ctx, s, o, nil, nil)
 }
 
-func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, paused func() error) (rehearsal.Report, error) {
+func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, paused func() error, forking func([]afloat.GroupID)) (rehearsal.Report, error) {
 	call := func(ctx context.Context, id afloat.HostID, req rehearsal.Request) (reply rehearsal.Reply, err error) {
 		h, err := c.find(ctx, id)
 		if err == nil {
@@ -59,7 +58,7 @@ func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, p
 		}
 		return reply, err
 	}
-	report, err := rehearsal.Run(ctx, rehearsal.Fleet{Hosts: sortedKeys(s.reports), Call: call, Interrupted: paused, Waiting: c.waiting}, o)
+	report, err := rehearsal.Run(ctx, rehearsal.Fleet{Hosts: sortedKeys(s.reports), Call: call, Interrupted: paused, Waiting: c.waiting, Forking: forking}, o)
 	if err == nil {
 		err = report.Err()
 	}
@@ -68,7 +67,7 @@ func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, p
 
 // rehearseCommit tries the new application feature levels on copies of live groups, if committing the rollout would
 // raise any, and otherwise returns no report. An error blocks the commit, which is also so if nothing could be tried.
-func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, paused func() error) (*rehearsal.Report, error) {
+func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, paused func() error, forking func([]afloat.GroupID)) (*rehearsal.Report, error) {
 	levels := s.commonLevels()
 	raises := slices.ContainsFunc(s.dir.Groups, func(p Placement) bool {
 		lead := s.leads[p.Group]
@@ -80,7 +79,7 @@ func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, pause
 	if err := s.untriedMigration(); err != nil || !raises {
 		return nil, err
 	}
-	report, err := c.rehearse(ctx, s, rehearsal.Options{}, paused)
+	report, err := c.rehearse(ctx, s, rehearsal.Options{}, paused, forking)
 	if report.Err() != nil {
 		return &report, fmt.Errorf("%w; roll forward to a mended build, or run `afloat rollout back`", err)
 	}
@@ -91,28 +90,4 @@ func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, pause
 		err = fmt.Errorf("%w; mend that, or add --no-rehearsal to turn the new rules on untried", err)
 	}
 	return &report, err
-}
-
-// rehearsePlan completes the plan for `rollout commit` with a trial of the new feature levels on copies of live groups,
-// once the replicas have been found equal.
-func (c *Client) rehearsePlan(ctx context.Context, s *survey, r Rollout, p *Plan) {
-	var err error
-	if p.Rehearsal, err = c.rehearseCommit(ctx, s, r, nil); err != nil {
-		p.Blockers = append(p.Blockers, err.Error())
-	} else {
-		p.agreed = time.Now()
-	}
-}
-
-// rehearseBeforeCommit tries the new feature levels on copies of live groups, if the plan for `rollout commit` has not
-// done so.
-func (d *driver) rehearseBeforeCommit(ctx context.Context, s *survey, r Rollout) error {
-	report, err := d.rehearseCommit(ctx, s, r, d.paused)
-	if report != nil && (err == nil || report.Err() != nil) {
-		d.emit(Event{Phase: PhaseRehearsed, Detail: report.String()})
-	}
-	if err != nil && ctx.Err() == nil && d.paused() == nil {
-		return fmt.Errorf("%w: %w; nothing was committed", ErrRefused, err)
-	}
-	return err
 }

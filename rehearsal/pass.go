@@ -90,6 +90,9 @@ func (p *pass) load(ctx context.Context, cast map[afloat.HostID][]candidate) err
 			groups[id], p.kinds[c.Group] = append(groups[id], c.Group), c.Kind
 		}
 	}
+	if p.Forking != nil {
+		p.Forking(slices.Sorted(maps.Keys(p.kinds)))
+	}
 	replies := p.callAll(ctx, "make their forks", requests, groups)
 	if err := cmp.Or(context.Cause(ctx), p.interruption()); err != nil {
 		return err

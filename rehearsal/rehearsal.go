@@ -63,6 +63,8 @@ type Fleet struct {
 	Interrupted func() error
 	// Waiting, unless nil, is told about once a second what the rehearsal has been waiting for, and since when.
 	Waiting func(since time.Time, what error)
+	// Forking, unless nil, is told which groups have been chosen, each time that hosts are about to copy some.
+	Forking func([]afloat.GroupID)
 }
 
 // Run carries out a rehearsal: it tries the next application level on copies of live groups. A failure of that level is
