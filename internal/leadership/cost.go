@@ -78,6 +78,11 @@ type Processor interface {
 	Starvation() float64
 	// Pace returns how long a thread takes, without waits, for a fixed piece of work that is the same on every host.
 	Pace() time.Duration
+	// Used returns the processor time that the process has used so far. It is cheap.
+	Used() time.Duration
+	// Delays returns two totals, if the system keeps them: how long the process's threads have waited for a processor,
+	// and how long a hypervisor has withheld the average processor.
+	Delays() (waited, stolen time.Duration, known bool)
 }
 
 // hostCost holds the sources of write latency that all of an event loop's replicas share: the processor, and the disk's

@@ -6,6 +6,7 @@
 //
 //   - A distant leader, a starved processor and a slow state machine show in the latency that each replica would add to
 //     a write, which is its cost (cost.go, echo.go).
+//   - A host whose time a hypervisor takes, or whose process is often stopped, sees that by itself (lost_time.go).
 //   - A disk or state machine that cannot keep up shows as a follower that is well ahead of its leader (lag.go).
 //   - A network path that loses entries shows in the transport, and followers then distrust their leader (path.go,
 //     distrust.go).
@@ -55,6 +56,7 @@ type Policy struct {
 	thisBeat, lastBeat time.Duration
 	blame              blame
 	stalls             stalls
+	lost               lostTime
 }
 
 // New returns the policy for one event loop on host self.
@@ -79,6 +81,7 @@ func (p *Policy) Beat(share func(host backend.HostID, n uint64) uint64) {
 	p.thisBeat, p.lastBeat = p.clock.Now, p.thisBeat
 	p.cost.lateness.note(p.clock, p.late-p.cost.lateBefore)
 	p.cost.lateBefore = p.late
+	p.watchLostTime()
 	p.strains.update(p.clock.Now, share(0, p.strains.here))
 	p.watchBlamed()
 	for to, path := range p.paths {
@@ -115,6 +118,8 @@ type leading struct {
 	// outdoneAt, unless 0, is when the chosen successor first reported that its network paths are fast. The leader's
 	// own paths must be measured again after that time before it steps down: see isOutdone.
 	outdoneAt time.Duration
+	// noTransferAt is the last tick on which no transfer was under way.
+	noTransferAt time.Duration
 }
 
 // Elected tells the policy that a replica has become leader, with a log that ends at index last.
@@ -132,6 +137,9 @@ func (p *Policy) Judge(v *View) Verdict {
 	}
 	if heir := p.trustedHeir(v); heir != 0 {
 		return Verdict{Action: Resign, Reason: Withholds, To: heir}
+	}
+	if p.tooStarvedToTransfer(v) {
+		return Verdict{Action: Resign, Reason: LosesTime, To: v.Successor}
 	}
 	verdict := p.considerTransfer(v)
 	if !v.Beat {

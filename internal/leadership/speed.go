@@ -177,7 +177,11 @@ type timing struct {
 }
 
 // NoteLateRound tells the policy by how much an iteration of the event loop has started late.
-func (p *Policy) NoteLateRound(by time.Duration) { p.late += by }
+func (p *Policy) NoteLateRound(by time.Duration) {
+	if p.late += by; by >= leastStall {
+		p.lost.stalled += by
+	}
+}
 
 // timePath begins a throughput measurement of the path to a host. It does nothing if the path is suspected of failing,
 // or if a measurement for any group is still open or has begun within gap.

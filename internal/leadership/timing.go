@@ -26,6 +26,14 @@ const (
 	// comparingTime is how long the latency that a follower would add as leader must stay under half of the leader's
 	// before a transfer. The leader asks for that figure every askingGap meanwhile.
 	comparingTime, askingGap = ticks.Timeout, 2 * ticks.Beat
+	// losingTime is the period over which a host's lost time is summed. One stall counts for longestLoss at most, which
+	// is not enough to make a host starved. A starved host stays so for starvedTime.
+	losingTime, longestLoss, starvedTime = 2 * ticks.Timeout, 4 * ticks.Beat, 10 * ticks.Timeout
+	// starvedTransferTime is how long a starved leader tries a transfer before it resigns.
+	starvedTransferTime = 2 * ticks.Beat
+	// After a stall, a host looks closely for lookingTime whether it loses time. If it does not, it waits lookingGap
+	// before it looks again, and readingGap between two readings of the kernel's figures.
+	lookingTime, lookingGap, readingGap = 3 * ticks.Beat, 2 * ticks.Timeout, ticks.Timeout / 2
 	// blameTime is the longest that a host stays unfit to lead because its links were too slow. It is also how long a
 	// group must have had no slow leader before its replicas forget how slow they were as leaders.
 	blameTime = 600 * ticks.Timeout

@@ -51,6 +51,7 @@ const (
 	AcknowledgementsLost
 	RepliesLost
 	Withholds
+	LosesTime
 )
 
 func (r Reason) String() string {
@@ -70,6 +71,7 @@ func (r Reason) String() string {
 		AcknowledgementsLost: "the leader keeps asking for an acknowledgement that it was sent",
 		RepliesLost:          "the leader keeps saying that it does not hear this follower",
 		Withholds:            "the leader is on probation, and commits nothing",
+		LosesTime:            "the leader's host is too starved to finish a transfer",
 	}[r]
 }
 

@@ -108,7 +108,7 @@ type Fitness uint8
 const (
 	Fit      Fitness = iota
 	Copying          // The host is moving much data, to migrate or to catch up.
-	Stalled          // The host's disk or links, or this replica's state machine, are very slow, or lately were.
+	Stalled          // The host's disk, links or processors, or this replica's state machine, are very slow, or lately were.
 	Full             // The host's disk has no room for more data.
 	Draining         // The host is about to stop.
 	Damaged          // This replica, and not its whole host, cannot apply entries until it is repaired.

@@ -54,7 +54,7 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Draining
 	case s.space.Full:
 		h.Fitness = raft.Full
-	case h.Policy.DiskIsSlow() || s.syncHasWaited(raft.SlowDisk):
+	case h.Policy.DiskIsSlow() || h.Policy.Starved() || s.syncHasWaited(raft.SlowDisk):
 		h.Fitness = raft.Stalled
 	case copying || h.Now < s.replayingUntil || s.scheduler.Count(background.Restore, background.Pull, background.Refill) > 0:
 		h.Fitness = raft.Copying
@@ -62,7 +62,7 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Fit
 	}
 	h.Policy.SetCopying(copying)
-	h.Policy.SetLeaving(s.draining || s.space.Full || copying || s.syncHasWaited(patience))
+	h.Policy.SetLeaving(s.draining || s.space.Full || copying || h.Policy.Starved() || s.syncHasWaited(patience))
 }
 
 // answerTime is the time that an apply job is assumed to spend on answering each request.

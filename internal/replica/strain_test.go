@@ -127,6 +127,11 @@ func (h *slowHost) Starvation() float64 {
 	return float64(max(h.sendByteTime, 1))
 }
 
+// Used and Delays tell nothing, so no host counts as losing time.
+func (*slowHost) Used() time.Duration { return 0 }
+
+func (*slowHost) Delays() (waited, stolen time.Duration, known bool) { return 0, 0, false }
+
 // Pace is what a throttled processor takes for a thousand bytes.
 func (h *slowHost) Pace() time.Duration {
 	if h.throttled {

@@ -213,7 +213,7 @@ func (s *Shard) longestStep() time.Duration {
 // nextTimer returns when tick next has something to do.
 func (s *Shard) nextTimer() time.Duration {
 	next := min(s.nextBeat, s.beating.nextAt(s.nextBeat), s.resting.nextAt(s.nextBeat), s.queueing.nextAt(s.nextBeat))
-	if len(s.ticking) > 0 {
+	if len(s.ticking) > 0 || s.host.Policy.LosesTime() {
 		next = min(next, s.nextTick)
 	}
 	return next

@@ -71,6 +71,14 @@ func (m *Meter) Pace() time.Duration {
 	return m.pace
 }
 
+// Delays returns how long the process's threads have waited for a processor in all, and how long a hypervisor has
+// withheld the machine's average processor. known is false if the system does not say how long threads wait.
+func (*Meter) Delays() (waited, stolen time.Duration, known bool) {
+	ran, waits := sumThreads()
+	stat, _ := os.ReadFile("/proc/stat") // Where there is none, nothing seems stolen.
+	return time.Duration(waits), stolenFromEach(string(stat)), ran > 0
+}
+
 func sumThreads() (ran, waited int64) {
 	threads, _ := filepath.Glob("/proc/self/task/*") // The pattern is valid.
 	for _, thread := range threads {

@@ -1,6 +1,9 @@
 package starvation
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestTheftIsWhatWasStolenForEachSecondOfWorkSinceTheLastFigure(t *testing.T) {
 	var theft theft
@@ -17,5 +20,11 @@ func TestTheftIsWhatWasStolenForEachSecondOfWorkSinceTheLastFigure(t *testing.T)
 		if got := theft.update(step.stat); got != step.want {
 			t.Errorf("after %q it is %v, want %v", step.stat, got, step.want)
 		}
+	}
+}
+
+func TestStealTimeIsThatOfTheAverageProcessor(t *testing.T) {
+	if got := stolenFromEach("cpu  1 0 1 1 0 0 0 300 0 0\ncpu0 1\ncpu1 1\nintr 5\n"); got != 1500*time.Millisecond {
+		t.Errorf("300 ticks on two processors are %v", got)
 	}
 }

@@ -175,7 +175,10 @@ func TestACallStaysWithALeaderThatIsOnlySlow(t *testing.T) {
 	if g.leader = follower; !c.stranded(now) {
 		t.Error("it stayed with a host that was deposed")
 	}
-	if g.leader = leader; !c.stranded(now.Add(2 * patience)) {
+	if g.servedBy, g.target = leader, follower; !c.stranded(now) {
+		t.Error("it stayed with a deposed host that is slowly answering older calls")
+	}
+	if g.leader, g.servedBy = leader, follower; !c.stranded(now.Add(2 * patience)) {
 		t.Error("it stayed with a leader that the client cannot reach")
 	}
 }

@@ -73,8 +73,10 @@ func (c *call[O, R]) stranded(now time.Time) bool {
 	if c.moves == 0 && g.leader != c.latest {
 		patience = g.patienceWith(c.latest, now)
 	}
+	// A host that has given up the lead may be so slow that it only trickles out answers, which name the new leader.
+	bypassed := g.leader != nil && g.leader != c.latest && g.target == g.leader
 	switch {
-	case g.servedBy == c.latest || !g.served.After(c.sent):
+	case g.servedBy == c.latest && !bypassed || !g.served.After(c.sent):
 		return false
 	case c.latest.suspect.Load() && c.moves == 0:
 		return true

@@ -71,6 +71,8 @@ type host struct {
 // trouble has the faults that affect a host at present.
 type trouble struct {
 	pausedUntil, stalledUntil time.Duration
+	// used and waited are how long the host's processes have run, and waited for a processor.
+	used, waited time.Duration
 	handicap
 	// stepsToCrash and stepsToError count the I/O operations until an injected crash or EIO. At 0, none is planned.
 	stepsToCrash, stepsToError int

@@ -76,6 +76,12 @@ func (h *host) delay(d time.Duration) time.Duration {
 // millisecond of processor time.
 func (h *host) Starvation() float64 { return 1 + float64(h.delay(h.roundDelay)/ms) }
 
+// Used is the time that the host's processes have spent on their rounds.
+func (h *host) Used() time.Duration { return h.used }
+
+// Delays reports the waits after those rounds. A pause shows in neither figure, as a stop by a signal does not.
+func (h *host) Delays() (waited, stolen time.Duration, known bool) { return h.waited, 0, true }
+
 // Pace is the same on every host.
 func (h *host) Pace() time.Duration { return time.Microsecond }
 

@@ -225,6 +225,7 @@ func (p *process) round() {
 	wakeAt := p.shard.Flush()
 	p.spend(0, p.shard.Advances()-advances)
 	p.busyUntil += p.delay(p.roundDelay)
+	p.waited += p.delay(p.roundDelay)
 	p.roundAt = never
 	p.wake((wakeAt-clock)*100/p.speed + 2) // rounded up
 	if len(p.inbox)+len(p.messages) > 0 {

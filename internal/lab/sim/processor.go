@@ -22,7 +22,8 @@ func (p *process) takeMessages() int {
 // spend keeps the process busy for as long as it takes to handle so many messages, and to advance so many replicas.
 func (p *process) spend(messages, advances int) {
 	w := p.world
-	p.busyUntil = max(p.busyUntil, w.now) + time.Duration(messages)*w.messageTime + time.Duration(advances)*w.advanceTime
+	took := time.Duration(messages)*w.messageTime + time.Duration(advances)*w.advanceTime
+	p.busyUntil, p.used = max(p.busyUntil, w.now)+took, p.used+took
 }
 
 // dropOverflow loses the messages that a sender has just added beyond the queue's bound. As in the transport, only the sender is told.

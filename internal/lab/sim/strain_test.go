@@ -86,3 +86,23 @@ func TestASlowOrDistantLeaderIsReplacedOnceWithinThreeTimeouts(t *testing.T) {
 		})
 	}
 }
+
+// The stops are too short for the followers to suspect the leader.
+func TestALeaderThatIsStoppedAgainAndAgainGivesWayOnce(t *testing.T) {
+	for _, c := range []struct{ stopped, running time.Duration }{{22 * ms, ms}, {70 * ms, 2 * ms}, {70 * ms, 100 * ms}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			withFiveVoters(t, func(w *world, g *group) {
+				h := w.host(1)
+				var stop func()
+				stop = func() {
+					h.pausedUntil = w.now + c.stopped
+					w.after(c.stopped+c.running, stop)
+				}
+				stop()
+				w.pay(g, 4*time.Second, time.Second, nil)
+				w.pay(g, 3*time.Second, 30*ms, nil)
+				w.wantElections(1)
+			})
+		})
+	}
+}
