@@ -61,10 +61,20 @@ func (r *replica) streamsTo() (peer backend.HostID, urgent bool) {
 	return r.node.NeedsStream()
 }
 
-// mustStream reports whether the state at an index should be captured for a stream.
+// mustStream reports whether the state at an index should be captured for a stream. Just after another stream, a
+// snapshot that is due goes first, or the streams to a peer that is stuck would keep the log from being compacted.
 func (r *replica) mustStream(index uint64) bool {
+	peer, urgent := r.streamsTo()
+	if peer == 0 || r.outflow != nil || !urgent && r.shard.host.Now < r.compactsUntil && r.nextCapture() == captureToStore {
+		return false
+	}
+	return r.node.HeaderAt(index).Levels.Active.Covers(raft.LevelStreams)
+}
+
+// streamIsOwed reports whether a peer needs a stream, and is not itself what that stream waits for.
+func (r *replica) streamIsOwed() bool {
 	peer, _ := r.streamsTo()
-	return peer != 0 && r.outflow == nil && r.node.HeaderAt(index).Levels.Active.Covers(raft.LevelStreams)
+	return peer != 0 && (r.outflow == nil || r.outflow.making)
 }
 
 // beginOutflow offers the capture in r.taking to a peer as a stream. write is nil if the capture has failed.
@@ -176,7 +186,7 @@ func (r *replica) makeChunk() {
 // tendOutflow ends a stream that is of no more use.
 func (r *replica) tendOutflow() {
 	o, h := r.outflow, &r.shard.host
-	behind, answers := r.node.StreamedPeer(o.to, r.expendable)
+	behind, answers, awaited := r.node.StreamedPeer(o.to, r.expendable)
 	if answers {
 		o.neededAt = h.Now
 	}
@@ -191,12 +201,14 @@ func (r *replica) tendOutflow() {
 		logAllowed = h.Limits.MaxKeepBytes
 	}
 	switch other, urgent := r.streamsTo(); {
-	case !behind, h.Elapsed(raft.QuietTime, o.neededAt), urgent && other != o.to:
+	case !behind, h.Elapsed(raft.QuietTime, o.neededAt), urgent && !awaited:
 		r.endOutflow()
 	case !o.complete && (r.taking.cancelled.Load() || h.Elapsed(patience, o.askedAt)):
 		r.endOutflow()
 	case o.wanted > 0 && r.logBytes-o.logBytes > logAllowed:
 		r.storeInstead()
+	case other != 0 && other != o.to && h.Elapsed(raft.Memory, o.askedAt) && r.claimRoomForCopy():
+		r.storeInstead() // Each peer pulls a stored snapshot at its own pace, whereas another stream might be cut short too.
 	}
 }
 
@@ -208,7 +220,7 @@ func (r *replica) storeInstead() {
 
 func (r *replica) endOutflow() {
 	o := r.outflow
-	r.outflow = nil
+	r.outflow, r.compactsUntil = nil, r.shard.host.In(raft.Timeout)
 	r.node.OfferStream(o.to, nil)
 	if !o.making && !o.complete {
 		r.releaseCapture()

@@ -212,3 +212,52 @@ func TestAFullFollowerPullsASnapshotThatIsSmallerThanItsOwnFiles(t *testing.T) {
 		t.Fatal("a full follower must take a snapshot that frees space, and no other")
 	}
 }
+
+// newTrioWithLearners returns a group at level 3 whose only voter is host 1. The other two have lost their disks.
+func newTrioWithLearners(t *testing.T) (*trio, map[int]*folder) {
+	c, folders := newStreamingTrio(t, 3)
+	must(t, c.perform(t, 1, ChangeMembers(raft.Change{Demote: []backend.HostID{2, 3}})))
+	*folders[2] = folder{}
+	c.wipe(t, 2)
+	c.renew(t, folders[3])
+	return c, folders
+}
+
+// holdPulls has some hosts fall silent once they want a chunk, as they do if their Restore hangs.
+func (c *trio) holdPulls(chunk uint64, stuck ...backend.HostID) {
+	c.hold = func(m *raft.Message) bool {
+		return m.Type == raft.MsgPull && slices.Contains(stuck, m.From) && m.Pull().Chunk >= chunk
+	}
+}
+
+func TestAReplicaThatIsStuckInItsStreamHoldsUpNoOther(t *testing.T) {
+	for _, chunk := range []uint64{0, 5} {
+		c, folders := newTrioWithLearners(t)
+		c.holdPulls(chunk, 2)
+		c.await(t, "host 3 has the state", func() bool { return folders[3].state == streamedState })
+		c.hold = nil
+		c.await(t, "host 2 has the state", func() bool { return folders[2].state == streamedState })
+	}
+}
+
+func TestALeaderCompactsItsLogThoughNoPeerTakesItsStreams(t *testing.T) {
+	c, _ := newTrioWithLearners(t)
+	c.hosts[0].shard.config.KeepLogBytes = 1
+	c.holdPulls(0, 2, 3)
+	c.await(t, "a stream is offered", func() bool { return c.replica(1).outflow != nil })
+	last := c.replica(1).node.Last()
+	c.await(t, "the log is compacted", func() bool {
+		c.writeThrough(1, "")
+		return c.replica(1).node.First() > last+1
+	})
+}
+
+func TestALeaderWhoseStreamHangsHandsOver(t *testing.T) {
+	c, folders := newStreamingTrio(t, 3)
+	must(t, c.perform(t, 1, ChangeMembers(raft.Change{Demote: []backend.HostID{3}})))
+	c.hosts[0].shard.env = hanging{c.hosts[0]}
+	c.renew(t, folders[3])
+	if c.pass(40 * time.Second); folders[3].state != streamedState {
+		t.Fatalf("host 3 has %q, and host %d leads", folders[3].state, c.replica(2).leader)
+	}
+}
