@@ -115,8 +115,8 @@ const (
 	// room, which is its credit. Beyond DropFactor a follower drops appends, since their leaders have ignored their
 	// credit.
 	UnsyncedFactor, CreditParts, DropFactor = 2, 4, 8
-	// The requests of busy groups share 1/BusyParts of MaxPendingBytes. The remainder is reserved for groups that each
-	// use at most 1/ModestParts.
+	// The requests of busy groups share 1/BusyParts of MaxPendingBytes. Groups that each use at most 1/ModestParts
+	// get half as much again.
 	BusyParts, ModestParts = 2, 1024
 	// The disk counts as crowded while more than 1/CrowdedParts of MaxPendingBytes waits to be written.
 	CrowdedParts = 128

@@ -69,16 +69,16 @@ func (f *flow) isCrowded() bool {
 
 func (f *flow) refuses() bool { return !f.replica.hasRoom(f.class) || f.isCrowded() }
 
-// hasRoom reports whether there is memory for another request of a size class. Busy groups share half of the event
-// loop's MaxPendingBytes, and the other half is kept for groups that have little pending. When a smaller request asks,
-// pending large writes count at half their size.
+// hasRoom reports whether there is memory for another request of a size class, where reads count as small. Busy groups
+// may use half of the event loop's MaxPendingBytes, and groups that have little pending may use three quarters. The
+// requests of other classes count at half their size, so a flood of one class leaves room for the rest.
 func (r *replica) hasRoom(c class) bool {
-	used, limit := r.shard.pendingBytes, r.shard.config.MaxPendingBytes
-	shared := used
-	if c < large {
-		shared -= r.shard.largeBytes / 2
+	s, limit := r.shard, r.shard.config.MaxPendingBytes
+	share := limit / raft.BusyParts
+	if r.pendingBytes <= limit/raft.ModestParts {
+		share += share / 2
 	}
-	return shared <= limit/raft.BusyParts || used <= limit && r.pendingBytes <= limit/raft.ModestParts
+	return s.pendingBytes <= limit && (s.pendingBytes+s.classBytes[c])/2 <= share
 }
 
 // hasSmaller reports whether the replica has unanswered writes of a smaller size class than f's. Those writes may still
@@ -199,13 +199,15 @@ func (r *replica) reviewRefusals() {
 }
 
 func (f *flow) charge(bytes int) {
-	f.replica.charge(bytes)
-	if f.pendingBytes += bytes; f.class == large {
-		f.replica.shard.largeBytes += bytes
-	}
+	f.pendingBytes += bytes
+	f.replica.chargeClass(f.class, bytes)
 }
 
-func (r *replica) charge(bytes int) {
+// charge counts the bytes of a read.
+func (r *replica) charge(bytes int) { r.chargeClass(small, bytes) }
+
+func (r *replica) chargeClass(c class, bytes int) {
 	r.pendingBytes += bytes
 	r.shard.pendingBytes += bytes
+	r.shard.classBytes[c] += bytes
 }

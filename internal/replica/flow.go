@@ -106,8 +106,8 @@ type windows struct {
 	bursts [classes]float64
 	// movedAt is when a write of any group last got through.
 	movedAt time.Duration
-	// largeBytes is the part of the shard's pendingBytes that large writes take.
-	largeBytes int
+	// classBytes divides the shard's pendingBytes by size class.
+	classBytes [classes]int
 }
 
 func (s *Shard) route(leader backend.HostID) *route {

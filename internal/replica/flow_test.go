@@ -117,3 +117,30 @@ func TestLeadersThatShareDisksDoNotLengthenEachOthersQueues(t *testing.T) {
 		t.Errorf("%d small writes failed, and the slowest took %v", w.failed, w.longest)
 	}
 }
+
+// Nothing is committed, so the floods fill all the memory that they may have.
+func TestAFloodOfOneSizeLeavesMemoryForOtherSizesAndGroups(t *testing.T) {
+	for _, flood := range []load{{groups: 1, bytes: 100}, {groups: 1, bytes: 12_000}, {groups: 20, bytes: 12_000}, {groups: 20, bytes: 100_000}} {
+		g := newLoaded(t, load{groups: flood.groups + 1, leaders: 1})
+		s := g.hosts[0].shard
+		s.config.MaxPendingBytes = 1 << 20
+		for i := 0; len(g.failed) < flood.groups; i++ {
+			g.writeTo(backend.GroupID(i%flood.groups+1), 1, flood.bytes)
+		}
+		if s.pendingBytes > s.config.MaxPendingBytes {
+			t.Errorf("%+v: %d bytes are pending", flood, s.pendingBytes)
+		}
+		g.failed = nil
+		if flood.bytes > 100 {
+			for range 100 {
+				g.write(1, 100)
+			}
+			if read := g.read(1); errors.Is(*read, ErrBusy) {
+				t.Errorf("%+v: a read was refused", flood)
+			}
+		}
+		if g.writeTo(backend.GroupID(flood.groups+1), 1, 5000); len(g.failed) > 0 {
+			t.Errorf("%+v: %d writes were refused", flood, len(g.failed))
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // What a query costs shows only once it has run, and committed writes wait for the job that runs it. So a job stops
-// running queries (ends its turn) once their results are large, or once it keeps writes waiting. The reads that are
+// running queries (ends its turn) once their results are large, or once it has taken long. The reads that are
 // left over are marked as costly, and so is any read whose query has recently had a large result. Costly reads queue
 // behind the writes and the other reads.
 //
@@ -142,14 +142,14 @@ func (c *costlyReads) noteAnswer(q *Read) {
 	}
 }
 
-// cutQueriesShort tells the running job to leave its remaining reads if committed entries are waiting behind it. It
-// first lets the queries run for as long as the job took to reach them.
+// cutQueriesShort tells the running job to leave its remaining reads once a beat has seen it run them, so that
+// writes can pass, and so that the reads count as queued. It first lets the queries run for as long as the job took to reach them.
 func (r *replica) cutQueriesShort() {
 	switch j, now := &r.job, r.shard.host.Now; {
 	case j.replica == nil || j.readsAnswered.Load() == 0:
 	case j.queryingAt == 0:
 		j.queryingAt = now
-	case now-j.queryingAt >= j.queryingAt-j.startedAt && r.node.Commit() > r.applied+uint64(len(j.entries)):
+	case now-j.queryingAt >= j.queryingAt-j.startedAt:
 		j.overdue.Store(true)
 	}
 }

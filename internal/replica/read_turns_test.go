@@ -99,3 +99,27 @@ func floodWithCostlyReads(t *testing.T, queries ...string) {
 		}
 	}
 }
+
+// A hundred queries of 20 ms arrive together, and one more every 10 ms. Nobody writes.
+func TestAFloodOfSlowQueriesIsRefusedThoughNoWriteWaits(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	host, began := &busyReader{slowHost: g.hosts[0]}, g.now
+	host.shard.env = host
+	var flood readTally
+	clients := g.every(timeout/100, func() { flood.send(g, 1, "slow") })
+	install(t, host.shard.replicas[1], &library{spend: func() { g.pass(20*time.Millisecond, clients) }})
+	for range 100 {
+		flood.send(g, 1, "slow")
+	}
+	for g.now < began+20*timeout {
+		if len(host.jobs) > 0 {
+			job := host.jobs[0]
+			host.jobs = nil
+			host.inline.Background(job)
+		}
+		g.pass(time.Millisecond, clients)
+	}
+	if flood.done < 900 || flood.refused == 0 || flood.longest >= 5*timeout {
+		t.Errorf("the flood ended thus: %+v", flood)
+	}
+}
