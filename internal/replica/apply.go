@@ -106,7 +106,7 @@ func (r *replica) feedMachine() {
 		j.entries = before(j.entries, r.failsAt)
 	}
 	var atMarker bool
-	if j.entries, atMarker = cutAtMarker(j.entries); atMarker && r.holdsMarker(r.applied+uint64(len(j.entries))) {
+	if j.entries, atMarker = r.cutAtMarker(j.entries); atMarker && r.holdsMarker(r.applied+uint64(len(j.entries))) {
 		j.entries, atMarker = j.entries[:len(j.entries)-1], false
 	}
 	if len(j.entries) > 0 {

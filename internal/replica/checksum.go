@@ -39,14 +39,21 @@ func (s *Shard) exactResults() uint32 {
 	return 2
 }
 
-// cutAtMarker returns the entries up to and including the first checksum marker, and whether there is one.
-func cutAtMarker(entries []backend.Entry) ([]backend.Entry, bool) {
+// cutAtMarker returns the entries up to and including the first checksum marker that this replica hashes its state for,
+// and whether there is one.
+func (r *replica) cutAtMarker(entries []backend.Entry) ([]backend.Entry, bool) {
 	for i := range entries {
-		if e := &entries[i]; e.Kind == backend.EntryNoop && string(e.Data) == checksumMarker {
+		if e := &entries[i]; e.Kind == backend.EntryNoop && string(e.Data) == checksumMarker && !r.hadAtStart(e) {
 			return entries[:i+1], true
 		}
 	}
 	return entries, false
+}
+
+// hadAtStart reports whether an entry was in the log when the replica started. A marker among those belongs to a comparison
+// that the restart has cut short, if it was not over. Whoever still asks for it is told to start another.
+func (r *replica) hadAtStart(e *backend.Entry) bool {
+	return e.Index <= r.endAtStart.Index && e.Term <= r.endAtStart.Term // An entry that has replaced another is of a later term.
 }
 
 // holdsMarker reports whether the entry at index, which asks for a checksum of the state (a marker), must wait for a
@@ -141,7 +148,7 @@ func AwaitChecksum(index uint64, result *atomic.Pointer[status.Checksum]) Task {
 		case r.applied < index || (r.taking != nil && r.taking.purpose == captureToHash && r.taking.header.Index == index):
 			return raft.Waiting, nil
 		}
-		return raft.Waiting, fmt.Errorf("this replica has no checksum at entry %d, as when it was taking or installing a snapshot then; start another: %w",
+		return raft.Waiting, fmt.Errorf("this replica has no checksum at entry %d, as when it was taking or installing a snapshot then, or has restarted since; start another: %w",
 			index, ErrBusy)
 	}}
 }
