@@ -71,15 +71,31 @@ func (p *Place) Stir() { p.stirred.Store(true) }
 // Leave returns the permit when the work has ended.
 func (p *Place) Leave() {
 	p.queue.inside = slices.DeleteFunc(p.queue.inside, func(other *Place) bool { return other == p })
+	p.queue.sweeps = 0
 }
 
 type queue struct {
 	places  int
 	inside  []*Place
 	waiting []*Client // in the order that they asked
+	// sweeps counts the sweeps that have found work here since a piece of it last ended.
+	sweeps int
+	// ahead, unless nil, is a queue to which this one gives way: the two together run no more than shared pieces of work,
+	// unless those are all that queue's.
+	ahead  *queue
+	shared int
 }
 
-func (q *queue) open() bool { return len(q.inside) < q.places }
+// mostSweepsAhead is for how many sweeps a queue gives way to another in which no work ends. So a state machine that is
+// very slow holds up the others only that long.
+const mostSweepsAhead = 8
+
+func (q *queue) open() bool {
+	if a := q.ahead; a != nil && a.sweeps < mostSweepsAhead && len(q.inside)+min(len(a.inside)+len(a.waiting), a.places) >= q.shared {
+		return false
+	}
+	return len(q.inside) < q.places
+}
 
 // Scheduler hands out permits (Place) to run background work. It must be used by one goroutine, and Resize must be
 // called before its first use.
@@ -107,6 +123,10 @@ func (s *Scheduler) Resize(replicas, cores int) {
 		s.queues[kind][Normal].places = max(normal[kind], least[kind])
 		s.queues[kind][Urgent].places = max(4*cores, least[kind])
 	}
+	// A group serves once its leader is restored, so the other restores take only what the urgent ones leave of the
+	// processors. It takes two restores to keep a core busy, since each also waits for the disk.
+	followers := &s.queues[Restore][Normal]
+	followers.ahead, followers.shared = &s.queues[Restore][Urgent], 2*max(cores, least[Restore])
 }
 
 // Enter returns a permit for the client to run one piece of work. If none is free, it queues the client and returns
@@ -148,6 +168,9 @@ func (s *Scheduler) Sweep() {
 		for priority := range priorities {
 			q := &s.queues[kind][priority]
 			q.inside = slices.DeleteFunc(q.inside, func(p *Place) bool { return !p.stirred.Swap(false) })
+			if q.sweeps++; len(q.inside)+len(q.waiting) == 0 {
+				q.sweeps = 0
+			}
 		}
 	}
 }

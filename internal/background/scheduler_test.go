@@ -108,3 +108,37 @@ func TestAStateMachineThatIsStuckLosesItsPlaceAndOneThatWorksKeepsIt(t *testing.
 		t.Fatal("a restore that ended after the sweep took another's place with it")
 	}
 }
+
+func TestOtherRestoresTakeOnlyWhatTheUrgentOnesLeave(t *testing.T) {
+	r := newRig()
+	leaders, follower := r.fill(Restore, Urgent), r.client(1)
+	if r.Enter(follower, Restore, Normal) != nil {
+		t.Fatal("a follower is restored beside four leaders")
+	}
+	leaders[0].Leave()
+	leaders[1].Leave()
+	r.wantWoken(t)
+	leaders[2].Leave()
+	r.wantWoken(t, 1)
+	if r.Enter(follower, Restore, Normal) == nil || r.Enter(r.client(2), Restore, Normal) != nil {
+		t.Fatal("one follower, and no more, should be restored beside the last leader")
+	}
+}
+
+func TestUrgentRestoresThatHangOrCrawlDoNotStarveTheOthers(t *testing.T) {
+	for crawl, sweeps := range map[bool]int{false: 2, true: mostSweepsAhead} {
+		r := newRig()
+		leaders := r.fill(Restore, Urgent)
+		r.Enter(r.client(1), Restore, Normal)
+		for range sweeps {
+			r.wantWoken(t)
+			for _, place := range leaders {
+				if crawl {
+					place.Stir()
+				}
+			}
+			r.Sweep()
+		}
+		r.wantWoken(t, 1)
+	}
+}
