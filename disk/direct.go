@@ -10,7 +10,7 @@ const PageBytes = 4 << 10
 const directBytes = 128 << 10
 
 // Aligned returns an empty slice with room for size bytes, in buf's memory if that is large enough. Its address has the
-// same position within a page as offset has. So [OS] can use direct I/O for a large write of the slice at that offset.
+// same position within a page as offset has. So [OS] can use direct I/O for a large write or read of the slice at that offset.
 // Such a write is no more durable than another, and reading it back is slower.
 func Aligned(buf *[]byte, size int, offset int64) []byte {
 	if cap(*buf) < size+PageBytes {

@@ -57,7 +57,7 @@ func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
 	return done + n, err
 }
 
-// readDirect reads as much as it can into a buffer from [ForOneReading] with direct I/O, unless the bytes are already
+// readDirect reads as much as it can into a buffer from [ForOneReading] or [Aligned] with direct I/O, unless the bytes are already
 // cached. It ignores errors, which the ordinary read that follows will report.
 func (f *osFile) readDirect(p []byte, offset int64) (done int) {
 	from, to := directPart(p, offset)

@@ -100,8 +100,15 @@ func (i *instance) Entries(g backend.GroupID, first, last uint64, maxBytes int) 
 
 // Chunk reads from the backend, and queues a chunk that it cannot read to be checked for damage. That includes
 // ErrNotFound, which is what a lost snapshot file gives.
-func (i *instance) Chunk(id backend.BlobID, n int) ([]byte, error) {
-	chunk, err := i.Backend.Chunk(id, n)
+func (i *instance) Chunk(id backend.BlobID, n int) ([]byte, error) { return i.chunkInto(id, n, nil) }
+
+// chunkInto is Chunk, but may return a part of *buf, unless buf is nil.
+func (i *instance) chunkInto(id backend.BlobID, n int, buf *[]byte) (chunk []byte, err error) {
+	if reader, ok := i.Backend.(backend.ChunkReader); ok && buf != nil {
+		chunk, err = reader.ReadChunk(id, n, buf)
+	} else {
+		chunk, err = i.Backend.Chunk(id, n)
+	}
 	if unreadable(asDamage(err)) && i.store.suspect(i, piece{group: id.Group, blob: id.Number, chunk: n}, err) {
 		err = suspected{err, id.Group}
 	}

@@ -209,6 +209,8 @@ type SnapshotReader struct {
 	header backend.Snapshot
 	next   int
 	unread []byte
+	// buffer is the memory that Read uses for one chunk after another.
+	buffer []byte
 	sum    hash.Hash
 	// fromDevice means that the snapshot left the page cache before the first Read.
 	fromDevice bool
@@ -236,14 +238,14 @@ func (s *Store) openSnapshot(g backend.GroupID, h backend.Snapshot) (*SnapshotRe
 
 // Chunk returns chunk n, for sending. It waits for the disk's budget.
 func (r *SnapshotReader) Chunk(n int) ([]byte, error) {
-	chunk, err := r.chunk(n)
+	chunk, err := r.chunk(n, nil)
 	r.s.budget.Spend(len(chunk))
 	return chunk, err
 }
 
-func (r *SnapshotReader) chunk(n int) (chunk []byte, err error) {
+func (r *SnapshotReader) chunk(n int, buf *[]byte) (chunk []byte, err error) {
 	err = r.use(func(home *instance) (err error) {
-		chunk, err = home.Chunk(r.id, n)
+		chunk, err = home.chunkInto(r.id, n, buf)
 		return err
 	})
 	return chunk, err
@@ -284,7 +286,10 @@ func (r *SnapshotReader) nextChunk() ([]byte, error) {
 		r.s.restoreMu.Lock()
 		defer r.s.restoreMu.Unlock()
 	}
-	return r.chunk(r.next)
+	if r.header.Chunks() == 1 { // A host may have very many small snapshots, and a buffer for reuse has room to spare.
+		return r.chunk(0, nil)
+	}
+	return r.chunk(r.next, &r.buffer)
 }
 
 // Release ends the reading, and allows the snapshot's deletion. It does no I/O.
