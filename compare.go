@@ -2,6 +2,7 @@ package afloat
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -26,6 +27,14 @@ func (g *Group) StartChecksum(ctx context.Context) (index uint64, err error) {
 	return marker.Load(), err
 }
 
+// StartPlannedChecksum is [Group.StartChecksum], but only the replicas in the plan hash their state, and more quickly.
+// Call [Group.ChecksumWithResults] on those.
+func (g *Group) StartPlannedChecksum(ctx context.Context, plan status.ChecksumPlan) (index uint64, err error) {
+	var marker atomic.Uint64
+	err = g.run(ctx, replica.StartPlannedChecksum(plan, &marker))
+	return marker.Load(), err
+}
+
 // Checksum waits for the SHA-256 of this replica's state, at the index that [Group.StartChecksum] returned. It hashes
 // the state machine's snapshot, unless the kind has its own Checksum. It fails with [ErrBusy] if the replica was
 // taking a snapshot at that index which it could not abandon. Call StartChecksum again in that case.
@@ -33,6 +42,9 @@ func (g *Group) Checksum(ctx context.Context, index uint64) ([]byte, error) {
 	sum, err := g.ChecksumWithResults(ctx, index)
 	if err != nil {
 		return nil, err
+	}
+	if sum.State == [len(sum.State)]byte{} {
+		return nil, fmt.Errorf("%w: the plan of the checksum at entry %d asked this replica for no SHA-256", ErrInvalid, index)
 	}
 	return sum.State[:], nil
 }

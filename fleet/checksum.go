@@ -3,10 +3,10 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -60,6 +60,10 @@ type ReplicaChecksum struct {
 type markedChecksum struct {
 	ReplicaChecksum
 	Results []status.ResultMark `json:"results,omitempty"`
+	// Quick is [status.Checksum.Quick] in hexadecimal, if a plan has asked for it. Checksum may then be empty. HeedsPlans
+	// is false up to version 0.1.0.
+	Quick      string `json:"quick,omitempty"`
+	HeedsPlans bool   `json:"heeds_plans,omitempty"`
 }
 
 // Differ reports whether two replicas gave different checksums.
@@ -149,7 +153,7 @@ func (c *Client) checksumFromLeader(ctx context.Context, lead *Replica, p Placem
 		for _, id := range lead.Voters {
 			p = p.with(id)
 		}
-		if sums, err = c.checksumOnce(ctx, lead, c.checksumPatience(needsAll)); errors.Is(err, errMissed) {
+		if sums, err = c.checksumOnce(ctx, lead, c.checksumPatience(needsAll), needsAll); errors.Is(err, errMissed) {
 			missed = err
 			return nil
 		}
@@ -162,15 +166,20 @@ func (c *Client) checksumFromLeader(ctx context.Context, lead *Replica, p Placem
 	return sums, cmp.Or(err, missed)
 }
 
-func (c *Client) checksumOnce(ctx context.Context, lead *Replica, patience time.Duration) (Checksums, error) {
-	sums := Checksums{Group: lead.Group}
-	ask := func(id afloat.HostID, index uint64) (answer ReplicaChecksum, err error) {
+// checksumOnce asks every member for a checksum. With quick, those are no SHA-256s unless they differ.
+func (c *Client) checksumOnce(ctx context.Context, lead *Replica, patience time.Duration, quick bool) (Checksums, error) {
+	sums, members := Checksums{Group: lead.Group}, slices.Sorted(slices.Values(lead.members()))
+	query := url.Values{}
+	if quick {
+		query = c.planFor(members)
+	}
+	ask := func(id afloat.HostID, index uint64) (answer markedChecksum, err error) {
 		h, err := c.find(ctx, id)
 		if err != nil {
-			return answer, err
+			return noChecksum(id, index, err), err
 		}
 		for start := time.Now(); ; { // a large state takes longer to hash than one request may last
-			err = c.call(ctx, h, checksumTimeout+callTimeout, "/v1/group/checksum", checksumRequest{Group: lead.Group, Index: index}, &answer)
+			answer, err = c.askChecksum(ctx, h, checksumTimeout+callTimeout, query, checksumRequest{Group: lead.Group, Index: index})
 			if !errors.Is(err, errSlow) || time.Since(start) >= patience {
 				return answer, err
 			}
@@ -181,14 +190,15 @@ func (c *Client) checksumOnce(ctx context.Context, lead *Replica, patience time.
 	if err != nil {
 		return sums, err
 	}
-	members := slices.Sorted(slices.Values(lead.members()))
-	sums.Index, sums.Replicas = started.Index, make([]ReplicaChecksum, len(members))
-	errs := make([]error, len(members))
-	fanOut(len(members), func(i int) {
-		if sums.Replicas[i], errs[i] = ask(members[i], sums.Index); errs[i] != nil {
-			sums.Replicas[i] = ReplicaChecksum{Host: members[i], Index: sums.Index, Error: errs[i].Error()}
-		}
-	})
+	answers, errs := make([]markedChecksum, len(members)), make([]error, len(members))
+	fanOut(len(members), func(i int) { answers[i], errs[i] = ask(members[i], started.Index) })
+	comparable := toOneKind(answers)
+	for _, answer := range answers {
+		sums.Replicas = append(sums.Replicas, answer.ReplicaChecksum)
+	}
+	if quick && (!comparable || sums.Differ()) {
+		return c.checksumOnce(ctx, lead, patience, false)
+	}
 	err = errors.Join(errs...)
 	sums.Index, sums.Equal = sums.Replicas[0].Index, err == nil && !sums.Differ()
 	if errors.Is(err, errMissed) && !sums.Differ() {
@@ -197,42 +207,58 @@ func (c *Client) checksumOnce(ctx context.Context, lead *Replica, patience time.
 	return sums, nil
 }
 
-// gatherChecksums has the leader start a checksum, and returns each host's answer or error.
+// askChecksum sends a host a request for a checksum. If that fails, the answer has only the error. All that is newer than
+// version 0.0.6 goes in the query, which a host ignores if it does not know it, whereas it would refuse another field in
+// the body.
+func (c *Client) askChecksum(ctx context.Context, h Host, timeout time.Duration, query url.Values, req checksumRequest) (answer markedChecksum, err error) {
+	path := url.URL{Path: "/v1/group/checksum", RawQuery: query.Encode()}
+	if err := c.call(ctx, h, timeout, path.String(), req, &answer); err != nil {
+		return noChecksum(h.ID, req.Index, err), err
+	}
+	c.heedsPlans.Store(h.ID, answer.HeedsPlans)
+	answer.Host = h.ID
+	return answer, nil
+}
+
+func noChecksum(host afloat.HostID, index uint64, err error) markedChecksum {
+	return markedChecksum{ReplicaChecksum: ReplicaChecksum{Host: host, Index: index, Error: err.Error()}}
+}
+
+// gatherChecksums has the leader start a checksum, and returns each host's answer or error, with the hashes of command
+// results. With quick, only those hosts hash, and the sums may be of two kinds: see [toOneKind].
 //
-// With results, it also fetches the hashes of command results. hosts[0] is then asked first, although all hosts hash at
-// the same time. The other hosts send only the hashes for entries that hosts[0] also covers, and their timeout is
-// scaled to the time that it took.
-func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, leader afloat.HostID, hosts []afloat.HostID, results bool,
+// hosts[0] is asked first, although all hosts hash at the same time. The other hosts send only the hashes for entries
+// that hosts[0] also covers, and their timeout is scaled to the time that it took.
+func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, leader afloat.HostID, hosts []afloat.HostID, quick bool,
 ) ([]markedChecksum, []error, error) {
-	path, timeout := "/v1/group/checksum", checksumTimeout+callTimeout
-	ask := func(id afloat.HostID, index uint64, timeout time.Duration) (answer markedChecksum, err error) {
+	query, timeout := url.Values{}, checksumTimeout+callTimeout
+	if quick {
+		query = c.planFor(hosts)
+	}
+	ask := func(id afloat.HostID, index uint64, timeout time.Duration) (markedChecksum, error) {
 		h, err := c.find(ctx, id)
-		if err == nil {
-			err = c.call(ctx, h, timeout, path, checksumRequest{Group: group, Index: index}, &answer)
+		if err != nil {
+			return noChecksum(id, index, err), err
 		}
-		if answer.Host = id; err != nil {
-			answer = markedChecksum{ReplicaChecksum: ReplicaChecksum{Host: id, Index: index, Error: err.Error()}}
-		}
-		return answer, err
+		return c.askChecksum(ctx, h, timeout, query, checksumRequest{Group: group, Index: index})
 	}
 	began := time.Now()
 	started, err := ask(leader, 0, 2*callTimeout)
 	if err != nil {
 		return nil, nil, err
 	}
-	sums, errs, asked := make([]markedChecksum, len(hosts)), make([]error, len(hosts)), 0
-	if results { // A host of version 0.0.6 would refuse another field in the body, but it ignores the query.
-		path += "?results_from="
-		if sums[0], errs[0] = ask(hosts[0], started.Index, timeout); errs[0] != nil {
-			return nil, nil, errs[0]
-		}
-		from := started.Index + 1
-		if len(sums[0].Results) > 0 {
-			from = sums[0].Results[0].Index
-		}
-		path, timeout, asked = path+strconv.FormatUint(from, 10), min(timeout, callTimeout+4*time.Since(began)), 1
+	sums, errs := make([]markedChecksum, len(hosts)), make([]error, len(hosts))
+	query.Set("results_from", "")
+	if sums[0], errs[0] = ask(hosts[0], started.Index, timeout); errs[0] != nil {
+		return nil, nil, errs[0]
 	}
-	fanOut(len(hosts)-asked, func(i int) { sums[asked+i], errs[asked+i] = ask(hosts[asked+i], started.Index, timeout) })
+	from := started.Index + 1
+	if len(sums[0].Results) > 0 {
+		from = sums[0].Results[0].Index
+	}
+	query.Set("results_from", strconv.FormatUint(from, 10))
+	timeout = min(timeout, callTimeout+4*time.Since(began))
+	fanOut(len(hosts)-1, func(i int) { sums[1+i], errs[1+i] = ask(hosts[1+i], started.Index, timeout) })
 	return sums, errs, nil
 }
 
@@ -271,17 +297,29 @@ func (a *Agent) serveChecksum(r *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), checksumTimeout)
 	defer cancel()
 	g := a.host.Group(req.Group)
+	plan, planned, err := readPlan(r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
 	if req.Index == 0 {
-		index, err := g.StartChecksum(ctx)
-		return ReplicaChecksum{Host: a.self.ID, Index: index}, err
+		started := markedChecksum{ReplicaChecksum: ReplicaChecksum{Host: a.self.ID}, HeedsPlans: true}
+		if planned {
+			started.Index, err = g.StartPlannedChecksum(ctx, plan)
+		} else {
+			started.Index, err = g.StartChecksum(ctx)
+		}
+		return started, err
 	}
 	sum, err := g.ChecksumWithResults(ctx, req.Index)
-	if errors.Is(err, afloat.ErrBusy) {
+	if err == nil && !planned && inHex(sum.State[:]) == "" { // The caller would take the missing SHA-256 for a value.
+		err = fmt.Errorf("%w: entry %d has asked this replica for no SHA-256; start another checksum", errMissed, req.Index)
+	} else if errors.Is(err, afloat.ErrBusy) {
 		err = fmt.Errorf("%w: %w", errMissed, err)
 	} else if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w; if its state is large, give a longer patience: %w", errSlow, err)
 	}
-	answer := markedChecksum{ReplicaChecksum: ReplicaChecksum{Host: a.self.ID, Index: req.Index, Checksum: hex.EncodeToString(sum.State[:]), ByKind: sum.ByKind}}
+	answer := markedChecksum{ReplicaChecksum: ReplicaChecksum{Host: a.self.ID, Index: req.Index, Checksum: inHex(sum.State[:]), ByKind: sum.ByKind}}
+	answer.Quick, answer.HeedsPlans = inHex(sum.Quick[:]), true
 	record := a.probation.read()
 	answer.Build, answer.Waived, answer.Returned = a.identity, record.Waived, record.Returned
 	answer.OnProbation, answer.Inherited = !record.Admitted && req.Group != DirectoryGroup, record.Admitted && !record.covers(req.Group)

@@ -99,12 +99,16 @@ type comparer struct {
 	returned []afloat.HostID
 	// skipsProbation leaves out the replicas of hosts that are on probation, whose new build is not yet trusted.
 	skipsProbation bool
+	// calm, unless nil, is a recent survey, by which peers may be spared the hashing: see [comparer.spared].
+	calm *survey
 
 	mu sync.Mutex
 	// builds caches the identities of hosts of version 0.0.6 (4e5f285d), whose checksums do not name their build.
 	builds map[afloat.HostID]string
 	// silent has the hosts that are no longer asked, since every request to them would time out.
 	silent map[afloat.HostID]bool
+	// asksAll means that sparing some peers has proved to leave too little evidence.
+	asksAll bool
 }
 
 func (c *Client) comparerFor(subject afloat.HostID) *comparer {
@@ -119,11 +123,12 @@ var errAlone = errors.New("no other replica gives a checksum")
 func (c *comparer) compare(ctx context.Context, p Placement, lead *Replica) (*comparison, error) {
 	seen, began := map[string]int{}, time.Now()
 	var commonest *comparison
+	way := firstLook{quick: true, spares: true}
 	for n, most := 1, 0; ; n++ {
 		var last *comparison
 		asked := time.Now()
 		err := c.insist(ctx, c.persistence, func() (err error) {
-			if last, err = c.compareOnce(ctx, p, lead); err != nil {
+			if last, err = c.compareOnce(ctx, p, lead, &way); err != nil {
 				lead = nil
 			} else if last.doubtful && time.Since(asked) < c.persistence/2 {
 				return errMissed
@@ -133,9 +138,13 @@ func (c *comparer) compare(ctx context.Context, p Placement, lead *Replica) (*co
 		if err != nil {
 			return nil, fmt.Errorf("%s could not be compared: %w", groupName(p.Group), err)
 		}
+		if n == 1 && way.differed && last.state.agreement == agreed {
+			n++ // The look that could not be judged counts as one that came out otherwise.
+		}
 		if last.state.agreement == incomparable || n == 1 && last.state.agreement == agreed {
 			return last, nil
 		}
+		way = firstLook{} // A difference is confirmed by every replica's SHA-256.
 		key := fmt.Sprint(last.state.agreement, last.state.dissenters)
 		if seen[key]++; seen[key] > most {
 			if most++; commonest == nil || key != fmt.Sprint(commonest.state.agreement, commonest.state.dissenters) {
@@ -151,7 +160,9 @@ func (c *comparer) compare(ctx context.Context, p Placement, lead *Replica) (*co
 	}
 }
 
-func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) (*comparison, error) {
+// compareOnce compares a group's replicas at one index. If the cheap way that it is given settles nothing, it changes that
+// to a fuller one, and compares again.
+func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica, way *firstLook) (*comparison, error) {
 	if lead == nil || lead.Leader == 0 {
 		st, err := c.leaderOf(ctx, p.Group, c.worthAsking(p.Hosts))
 		if err != nil {
@@ -159,12 +170,30 @@ func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) 
 		}
 		lead = new(briefly(&st))
 	}
-	hosts := append([]afloat.HostID{c.subject}, c.worthAsking(except(lead.members(), c.subject))...)
-	answers, errs, err := c.gatherChecksums(ctx, p.Group, lead.Leader, hosts, true)
+	var spared []afloat.HostID
+	if way.spares {
+		spared = c.spared(lead)
+	}
+	hosts := append([]afloat.HostID{c.subject}, except(c.worthAsking(except(lead.members(), c.subject)), spared...)...)
+	answers, errs, err := c.gatherChecksums(ctx, p.Group, lead.Leader, hosts, way.quick)
 	if err != nil {
 		return nil, err
 	}
-	result := &comparison{group: p.Group, kind: lead.Kind, index: answers[0].Index, panel: panel{
+	if !toOneKind(answers) {
+		*way = firstLook{differed: way.differed || someDiffer(answers)}
+		return c.compareOnce(ctx, p, lead, way)
+	}
+	result, err := c.judgeAnswers(ctx, p.Group, lead, answers, errs)
+	if len(spared) > 0 && (err != nil || !c.sufficesAlone(result, len(hosts))) {
+		way.spares, way.differed = false, someDiffer(answers)
+		return c.compareOnce(ctx, p, lead, way)
+	}
+	return result, err
+}
+
+// judgeAnswers makes a comparison of the hosts' checksums, which are of one kind. The subject's comes first.
+func (c *comparer) judgeAnswers(ctx context.Context, group afloat.GroupID, lead *Replica, answers []markedChecksum, errs []error) (*comparison, error) {
+	result := &comparison{group: group, kind: lead.Kind, index: answers[0].Index, panel: panel{
 		voters: lead.Voters, builds: map[afloat.HostID]string{}, ends: c.known.Load().rolloutWithBuilds(), returned: slices.Clone(c.returned),
 		teachers: map[afloat.HostID]afloat.HostID{},
 	}}

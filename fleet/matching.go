@@ -152,7 +152,7 @@ func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStat
 	}
 	fanOut(len(rebuilt), func(i int) { t.rebuild(rebuilt[i]) })
 	comparer, began, admitted := t.ownComparer(), time.Now(), record.Admitted
-	comparer.persistence = callTimeout
+	comparer.persistence, comparer.calm = callTimeout, s
 	comparer.giveUpOn(sortedKeys(s.down)...)
 	var mu sync.Mutex
 	var undecided []afloat.GroupID

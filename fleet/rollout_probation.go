@@ -312,6 +312,8 @@ func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placeme
 	comparer, goingBack := j.comparerFor(j.id), j.course.action == actionBack
 	if comparer.giveUpOn(sortedKeys(s.down)...); goingBack {
 		comparer.persistence, comparer.returned = min(j.patience, callTimeout), j.rolled
+	} else if s.hasLeftStart(j.id) { // Before a restart, it is the peers that are in question.
+		comparer.calm = s
 	}
 	results, leads := make([]*comparison, len(groups)), make([]*Replica, len(groups))
 	for i, p := range groups {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +42,11 @@ func (s *Shard) exactResults() uint32 {
 // and whether there is one.
 func (r *replica) cutAtMarker(entries []backend.Entry) ([]backend.Entry, bool) {
 	for i := range entries {
-		if e := &entries[i]; e.Kind == backend.EntryNoop && string(e.Data) == checksumMarker && !r.hadAtStart(e) {
+		switch e := &entries[i]; {
+		case e.Kind != backend.EntryNoop || r.hadAtStart(e):
+		case string(e.Data) != checksumMarker:
+			r.notePlan(e)
+		case r.sumsAt(e.Index) != 0:
 			return entries[:i+1], true
 		}
 	}
@@ -81,7 +84,7 @@ func (r *replica) beginChecksum(index uint64) bool {
 	if place == nil {
 		return false
 	}
-	r.taking = &taking{purpose: captureToHash, place: place, header: r.node.HeaderAt(index), hash: sha256.New()}
+	r.taking = &taking{purpose: captureToHash, place: place, header: r.node.HeaderAt(index), hash: newStateHash(r.sumsAt(index), index)}
 	return true
 }
 
@@ -97,7 +100,8 @@ func (r *replica) hashState(write func(io.Writer) error) {
 		r.taking = nil
 		t.place.Leave()
 		if err == nil {
-			sum.State, r.checksum = [sha256.Size]byte(t.hash.Sum(nil)), sum
+			t.hash.finish(sum)
+			r.checksum = sum
 		} else if machine.NeedsReopening(err) {
 			r.machineFailed(err, r.applied)
 		}
@@ -107,7 +111,14 @@ func (r *replica) hashState(write func(io.Writer) error) {
 // StartChecksum appends an entry at which every replica hashes its state (a marker), and stores its index once it is
 // committed. A marker that waited for the leader's own snapshot would hold up the answers to writes. So a snapshot in
 // progress is first given some time to finish.
-func StartChecksum(index *atomic.Uint64) Task {
+func StartChecksum(index *atomic.Uint64) Task { return startChecksum(nil, index) }
+
+// StartPlannedChecksum is StartChecksum, but the replicas hash as a plan says.
+func StartPlannedChecksum(plan status.ChecksumPlan, index *atomic.Uint64) Task {
+	return startChecksum(encodePlan(plan), index)
+}
+
+func startChecksum(plan []byte, index *atomic.Uint64) Task {
 	var marker backend.Position
 	var waitsUntil time.Duration
 	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
@@ -123,6 +134,9 @@ func StartChecksum(index *atomic.Uint64) Task {
 			return raft.Waiting, nil
 		case r.taking == nil:
 			r.heldUntil = h.In(raft.MarkerTime) // No snapshot begins before the marker is applied.
+		}
+		if plan != nil {
+			r.node.Propose(backend.EntryNoop, backend.FirstLevel, plan)
 		}
 		marker = r.node.Propose(backend.EntryNoop, backend.FirstLevel, []byte(checksumMarker))
 		return raft.Appended, nil
