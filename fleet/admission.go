@@ -20,7 +20,7 @@ import (
 //   - It has taken the store over from another build, most of the host's peers run it, and some group has no trusted voter left. That is how a fleet that was stopped,
 //     and started on another build, comes to serve.
 //
-// Once a build has differed while it was tried out, no host admits it by itself.
+// Once a build has differed while it was tried out, no host admits it by itself: see caught.go.
 
 const (
 	// A host that is not fully trusted looks for evidence again after a pause, which grows from the first of these to
@@ -162,6 +162,10 @@ func (t *trustSearch) look() {
 			_ = t.admitBuild(t.ctx, waived, func(afloat.GroupID) bool { return waived }) // It fails only if the host is stopping.
 			return                                                                       // The next look lists the replicas again.
 		}
+		if s.knowsCaught(t.identity) {
+			t.noteSuspected()
+			return
+		}
 		if !t.probation.read().Joined && s.leavesNoChoice(t.self.ID, t.identity, peers, held) {
 			t.log.Warn("this build is admitted without a canary, since most hosts run it, and some group has no trusted replica")
 			_ = t.admitBuild(t.ctx, false, noGroup)
@@ -170,9 +174,27 @@ func (t *trustSearch) look() {
 	}
 	if t.probation.read().Admitted {
 		t.matchReplicas(s, held, tried)
-	} else if !tried && dir.Version > 0 {
-		t.beOwnCanary(s, held)
+	} else if dir.Version > 0 && (!tried || t.wasLeftOnProbation(s, held)) {
+		t.beOwnCanary(s, held, tried)
 	}
+}
+
+// wasLeftOnProbation reports whether a rollout is draining a voter of one of the host's groups, although all the others
+// are on probation. Only a controller of version 0.0.6 does that, and it will never compare this host.
+func (t *trustSearch) wasLeftOnProbation(s *survey, held []afloat.GroupStatus) bool {
+	var last []afloat.HostID
+	for i := range held {
+		voters := briefly(&held[i]).Voters
+		if others := except(voters, s.onProbationIn(held[i].Group, voters)...); len(others) == 1 && len(voters) >= 3 {
+			last = append(last, others[0])
+		}
+	}
+	if len(last) == 0 {
+		return false
+	}
+	h, err := t.client.askDirectory(t.ctx, "/v1/directory/head", nil)
+	return err == nil && h.Claim.Held && h.Claim.Action == actionForward &&
+		slices.ContainsFunc(last, func(id afloat.HostID) bool { return h.Claim.Working[id] == PhaseDraining })
 }
 
 // isInAControllersHands reports whether a live controller is working on this host, and so will compare its replicas.

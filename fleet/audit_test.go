@@ -26,7 +26,7 @@ var widerRoutes = map[string]string{
 	"GET /v1/status": "viewer", "GET /v1/safe-to-stop": "viewer",
 	"POST /v1/directory": "host", "POST /v1/recoveries": "host", "POST /v1/announcements": "host", "POST /v1/introduction": "host",
 	"POST /v1/enlistment": "host", "POST /v1/storage/probe": "host",
-	"POST /v1/group/checksum": "host", "POST /v1/group/compare": "host", "POST /v1/group/change": "host", "POST /v1/group/transfer": "host",
+	"POST /v1/group/checksum": "host", "POST /v1/group/compare": "host", "POST /v1/probation/caught": "host", "POST /v1/group/change": "host", "POST /v1/group/transfer": "host",
 }
 
 func TestEveryRouteAdmitsOnlyTheRolesThatAreListedForIt(t *testing.T) {

@@ -33,12 +33,11 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 	}
 	hosts := slices.Concat(p.Waves...)
 	s = s.foreseeing(c)
-	if c.action == actionForward || c.action == actionBack { // The hosts on probation go first, which ends it.
-		for _, id := range hosts {
-			if r := s.reports[id]; r != nil && r.OnProbation {
-				compared := *r
-				compared.Trust, compared.Withheld, s.reports[id] = &Trust{Admitted: true}, nil, &compared
-			}
+	for _, id := range hosts { // The hosts on probation go first, which ends it, or halts the run.
+		r := s.reports[id]
+		if r != nil && r.OnProbation && (c.action == actionForward || c.action == actionBack || c.action == actionRestart && s.dir.isCaughtOutsideRollouts(r)) {
+			compared := *r
+			compared.Trust, compared.Withheld, s.reports[id] = &Trust{Admitted: true}, nil, &compared
 		}
 	}
 	note(replicaID{}, s.equipped(p, r))

@@ -106,7 +106,7 @@ func (t *trustSearch) matchReplicas(s *survey, held []afloat.GroupStatus, tried 
 
 // beOwnCanary admits a build that no rollout has brought, on the terms on which a controller admits a canary. Replicas
 // that could not be compared hold that up for [ClientOptions.Patience].
-func (t *trustSearch) beOwnCanary(s *survey, held []afloat.GroupStatus) {
+func (t *trustSearch) beOwnCanary(s *survey, held []afloat.GroupStatus, tried bool) {
 	if slices.ContainsFunc(held, func(g afloat.GroupStatus) bool { return g.Diverged != "" && g.Diverged != taintReason }) {
 		return
 	}
@@ -118,7 +118,7 @@ func (t *trustSearch) beOwnCanary(s *survey, held []afloat.GroupStatus) {
 		t.holdsSince = time.Now()
 	}
 	soaked := time.Since(t.holdsSince)
-	switch m := t.compareWithReferees(s, held, false); {
+	switch m := t.compareWithReferees(s, held, tried); {
 	case t.probation.read().Caught, len(m.settled) == 0:
 	case len(m.settled) < len(held) && (m.compared == 0 || soaked < t.client.patience):
 		_ = sleep(t.ctx, time.Since(t.holdsSince)-soaked) // Each pass hashes every replica, so leave the processors some rest.

@@ -38,6 +38,8 @@ type Trust struct {
 	// Caught means that a replica has differed from a trusted one while the host's build was tried out. Only a controller
 	// or an operator can then admit the build, here or on any host that hears of it.
 	Caught bool `json:"caught,omitempty"`
+	// Suspected means that another host has caught the build, and that this host has found none on which it is admitted.
+	Suspected bool `json:"suspected,omitempty"`
 	// Waived means that the operator has asked for this build not to be compared in the open rollout.
 	Waived bool `json:"waived,omitempty"`
 }
@@ -73,6 +75,8 @@ type probationRecord struct {
 	// Differed names the last few builds that have differed here while they were tried out. Unlike the evidence for a
 	// build, it outlasts other builds.
 	Differed []string `json:"differed,omitempty"`
+	// Reported is the same for the builds that other hosts have caught: see caught.go.
+	Reported []string `json:"reported,omitempty"`
 	// Joined means that the store was empty when this build first ran on it.
 	Joined bool `json:"joined,omitempty"`
 	// Heir is the build to which a rollback is about to return the host, and which may keep this evidence if it
@@ -94,8 +98,8 @@ type hostProbation struct {
 	saved  probationRecord // what the store has
 	// kinds names the application's state machine types, without the fleet directory's.
 	kinds []string
-	// news wakes [Agent.keepEarningTrust].
-	news chan struct{}
+	// news wakes [Agent.keepEarningTrust], and caught wakes [Agent.keepWarning].
+	news, caught chan struct{}
 	// unlisted means that a controller has admitted the build without saying which replicas it found to match.
 	unlisted atomic.Bool
 }
@@ -117,7 +121,8 @@ func readProbation(c afloat.Config) (record probationRecord, current bool) {
 // probation. dir may be nil.
 func (a *Agent) loadProbation(dir *Directory) {
 	c, p := &a.config, &a.probation
-	a.identity, c.DistrustFiles, p.news = c.Release.Identity(), true, make(chan struct{}, 1)
+	a.identity, c.DistrustFiles = c.Release.Identity(), true
+	p.news, p.caught = make(chan struct{}, 1), make(chan struct{}, 1)
 	for _, kind := range c.Kinds {
 		if kind.Name != directoryKind {
 			p.kinds = append(p.kinds, kind.Name)
@@ -127,7 +132,7 @@ func (a *Agent) loadProbation(dir *Directory) {
 	cluster, _ := afloat.StoreCluster(*c) // An empty folder has none, and the start reports any other fault.
 	// If this build wrote the record, and it is void, then a build that keeps no record has run since.
 	record := probationRecord{Build: a.identity, Returned: stored.Returned || stored.servedNewBuild(dir, c.ID) || stored.Build == a.identity}
-	record.From = stored.From
+	record.From, record.Reported = stored.From, stored.Reported
 	record.Differed, record.Caught, record.Joined = stored.Differed, slices.Contains(stored.Differed, a.identity), cluster == 0
 	switch {
 	case current && stored.Build == a.identity:
@@ -154,7 +159,7 @@ func (a *Agent) loadProbation(dir *Directory) {
 func (a *Agent) following(record probationRecord, dir *Directory) probationRecord {
 	e, former := dir.Rollout, record.Stage
 	if record.Admitted && (e == nil || !dir.Rollout.isNewBuild(a.self.ID, a.identity) || e.Stage == WentForward) { // The fleet has settled on this build.
-		record.Differed = a.otherBuilds(record.Differed)
+		record.Differed, record.Reported = withoutBuild(record.Differed, a.identity), withoutBuild(record.Reported, a.identity)
 	}
 	if e == nil {
 		record.Stage, record.From, record.Returned, record.Waived = "", "", false, false
@@ -242,7 +247,7 @@ func (a *Agent) admitBuild(ctx context.Context, waived bool, matched func(afloat
 			record.Unmatched = append(record.Unmatched, group)
 		}
 	}
-	record.Admitted, record.Caught = true, false
+	record.Admitted, record.Caught, record.Suspected = true, false, false
 	for i := range held { // An earlier admission in this start may have left some of them on probation.
 		if err := a.applyProbation(ctx, record.Trust, a.disputes.read(), held[i].Group); err != nil {
 			return err
@@ -253,23 +258,6 @@ func (a *Agent) admitBuild(ctx context.Context, waived bool, matched func(afloat
 	}
 	a.keepProbation(record)
 	return nil
-}
-
-// mostDiffered is how many builds a host remembers to have differed.
-const mostDiffered = 8
-
-func (a *Agent) otherBuilds(builds []string) []string {
-	return slices.DeleteFunc(slices.Clone(builds), func(build string) bool { return build == a.identity })
-}
-
-// noteCaught records that the host's build has differed while it was tried out.
-func (a *Agent) noteCaught() {
-	a.probation.Lock()
-	defer a.probation.Unlock()
-	record := a.probation.read()
-	differed := append(a.otherBuilds(record.Differed), a.identity)
-	record.Caught, record.Differed = !record.Admitted, differed[max(0, len(differed)-mostDiffered):]
-	a.keepProbation(record)
 }
 
 // noteMatches ends the probation of the replicas that have matched, if the host's build is admitted.

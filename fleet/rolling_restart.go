@@ -31,6 +31,7 @@ func (c *Client) PlanRestart(ctx context.Context, r Rollout) (Plan, error) {
 func (s *survey) courseOfRestart(r Rollout) (course, error) {
 	c := course{action: actionRestart, only: r.Hosts, restart: s.dir.Restart}
 	if c.restart != nil && !r.Afresh && slices.Equal(c.restart.Only, r.Hosts) && !c.restart.isOver(s) {
+		c.restart = c.restart.againIfCaught(s)
 		return c, nil
 	}
 	c.restart = &RollingRestart{Only: r.Hosts, Boots: map[afloat.HostID]uint64{}}
@@ -44,6 +45,18 @@ func (s *survey) courseOfRestart(r Rollout) (course, error) {
 		}
 	}
 	return c, nil
+}
+
+// againIfCaught returns the restart with those hosts undone that it has left on a caught build, whose file may have
+// been replaced since.
+func (r *RollingRestart) againIfCaught(s *survey) *RollingRestart {
+	again := &RollingRestart{Only: r.Only, Boots: maps.Clone(r.Boots)}
+	for id := range r.Boots {
+		if report := s.reports[id]; s.dir.isCaughtOutsideRollouts(report) {
+			again.Boots[id] = report.Boot
+		}
+	}
+	return again
 }
 
 // isOver reports whether every host has been restarted, so that resuming this restart would do nothing.

@@ -51,7 +51,7 @@ var errUncompared = errors.New("its replicas could not be compared")
 func (j *hostJob) endProbation(ctx context.Context) error {
 	switch action := j.course.action; {
 	case action == actionForward && (j.report.OnProbation || j.changedBuild): // A build may be too old to know probation.
-	case !j.changedBuild:
+	case !j.changedBuild && (action != actionRestart || !j.known.Load().isCaughtOutsideRollouts(j.report)):
 		return nil
 	case action == actionRestart && j.known.Load().triesOut(j.report): // A file was replaced while a rollout was halted.
 	default:
@@ -128,7 +128,7 @@ func (j *hostJob) awaitOwnMatches(ctx context.Context) error {
 			return nil
 		}
 		way.note(-int64(len(waiting)), "matched")
-		err := fmt.Errorf("host %d is still on probation in %s; see `afloat status`", j.id, listed("group", waiting))
+		err := fmt.Errorf("host %d is still on probation in %s; %s", j.id, listed("group", waiting), s.probationAdvice(j.id))
 		if j.waiting(way.began, err); way.idle() >= max(j.patience, j.StartTimeout) || j.course.action == actionBack && way.idle() >= j.patience {
 			return final(err)
 		}

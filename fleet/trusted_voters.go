@@ -92,8 +92,10 @@ const caughtAdvice = "its new build has differed from the others, so start the f
 // probationAdvice says what ends a host's probation.
 func (s *survey) probationAdvice(host afloat.HostID) string {
 	switch r := s.reports[host]; {
-	case r.Trust != nil && r.Trust.Caught && !s.dir.triesOut(r):
+	case s.dir.isCaughtOutsideRollouts(r):
 		return caughtAdvice
+	case r.Trust != nil && r.Trust.Suspected && !s.dir.triesOut(r):
+		return "its build has differed on another host, so start the former one again; only if this build is right, run `afloat host end-probation`"
 	case !r.OnProbation && !r.trustsNewReplicas():
 		return "its build has not been compared yet, so first give it replicas of existing groups, with `afloat rebalance`"
 	case !r.OnProbation || len(r.Findings.Differences) > 0:
@@ -142,7 +144,7 @@ func (s *survey) probationProblems() []string {
 // fewer than it has now. It counts on a new host that can be its own canary, since a move waits for that: see
 // [driver.awaitTrusted].
 func (s *survey) checkTrustedAfterMoves(wanted []Placement) error {
-	return s.checkTrusted(wanted, func(r *Report) bool { return r.Trust != nil && !r.Trust.Caught && !s.dir.triesOut(r) })
+	return s.checkTrusted(wanted, func(r *Report) bool { return r.Trust != nil && !r.Trust.Caught && !r.Trust.Suspected && !s.dir.triesOut(r) })
 }
 
 // checkTrustedNow is checkTrustedAfterMoves without counting on any host to pass. It also suits new groups, in which no
