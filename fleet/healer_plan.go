@@ -44,17 +44,15 @@ func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, e
 		return takers(id) && !deaf(id) && !s.reports[id].Replicas.Draining && !s.reports[id].OnProbation
 	}
 	plan.sharing = slices.DeleteFunc(append(except(work.wishing, work.owed...), work.owed...), func(id afloat.HostID) bool {
-		if !takes(id) || s.dir.Rollout != nil && s.dir.triesOut(s.reports[id]) { // Only the rollout brings its build to more groups.
-			return true
-		}
-		return s.dir.isLate(s.reports[id]) || !s.reports[id].WantsShare && !slices.Contains(work.owed, id)
+		return !takes(id) || !s.dir.allowsShare(s.reports[id]) || !s.reports[id].WantsShare && !slices.Contains(work.owed, id)
 	})
 	groups, doubts := s.dir.all(), s.doubts()
 	plan.blocked = s.replaceDead(groups, doubts, work.dead, takes, deaf)
 	s.giveShares(groups, doubts, plan.sharing, deaf)
 	if work.narrow {
 		plan.blocked = s.widen(groups, doubts, func(id afloat.HostID) bool { // An empty host that asks for no share may be a spare.
-			return takes(id) && s.reports[id].Accepted && !s.dir.isLate(s.reports[id]) && (holders[id] != 0 || s.reports[id].WantsShare)
+			r := s.reports[id]
+			return takes(id) && r.Accepted && (holders[id] != 0 || r.WantsShare && s.dir.allowsShare(r))
 		}, deaf)
 	}
 	s.dir.evenLeadersOfChanged(groups)
@@ -65,6 +63,10 @@ func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, e
 	}
 	return plan, nil
 }
+
+// allowsShare reports whether an empty host's program may be given replicas unasked. Only a rollout brings the build
+// that it tries out to more groups, although a host that joins on it is admitted once the canary has passed.
+func (d *Directory) allowsShare(r *Report) bool { return !d.isLate(r) && !d.triesOut(r) }
 
 // doubts returns the groups whose leader may have the wrong state or history. Each has a reason, as a format string
 // with one %s for the groups. A move would copy that state, and delete a replica that may be right, and only an

@@ -174,6 +174,33 @@ func TestOnlyAnEmptyHostOnAnAcceptedStoreThatIsNoSpareAsksForAShare(t *testing.T
 	})
 }
 
+// The host would get replicas as its share, or else to spread the groups over a third zone.
+func TestAnEmptyHostOnABuildThatIsTriedOutGetsReplicasOnlyAfterTheRollout(t *testing.T) {
+	t.Parallel()
+	for name, zone := range map[string]string{"a share": "a", "a third zone": "c"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := newFleet(t, 3, 4, 3)
+				if zone == "c" {
+					f.file.Hosts[2].Zone = "b"
+				}
+				f.healing().up("v1").must(f.Forward(f.ctx, Rollout{To: toV2, Hosts: []afloat.HostID{1}}))
+				f.join(4, zone, "v2")
+				f.awaitStatus("the host has enrolled", func(st Status) bool { return len(st.Hosts) == 4 })
+				f.accept(4)
+				f.awaitTrust(4, "the host admits its build", func(r probationRecord) bool { return r.Admitted })
+				f.must(sleep(f.ctx, 5*testRepairAfter))
+				if held := must(f.Directory(f.ctx)).HeldBy(4); len(held) > 0 {
+					t.Fatalf("the host has been given %v", held)
+				}
+				f.must(f.Forward(f.ctx, Rollout{}))
+				f.awaitHolding(4, true)
+			})
+		})
+	}
+}
+
 // The time is that in which a host comes round to each of the directory's hosts, and half as much again.
 func TestTheDirectorysHostsHearFromEveryHostWithoutAsking(t *testing.T) {
 	t.Parallel()

@@ -73,15 +73,17 @@ func (r rig) replica(id afloat.HostID) (st afloat.GroupStatus) {
 	return st
 }
 
-// readOn reads from one host's own replica, whether or not that leads.
+// readOn reads from one host's own replica, whether or not that leads. It asks again only if the host has redirected the
+// read, and was on probation just before.
 func (r rig) readOn(id afloat.HostID, key string) string {
 	client := hostClient(&redis.Options{Addr: r.Hosts()[id-1].Client, PoolSize: 1, ReadTimeout: patience})
 	defer client.Close()
 	r.check(client.ReadOnly(r.ctx).Err())
 	var got *redis.StringCmd
-	r.eventually("the host's probation ends", func() bool { // Until then, it redirects reads.
+	r.eventually("the host's probation ends", func() bool {
+		withheld := r.replica(id).OnProbation
 		got = client.Get(r.ctx, key)
-		return !redis.HasErrorPrefix(got.Err(), "MOVED")
+		return !withheld || !redis.HasErrorPrefix(got.Err(), "MOVED")
 	})
 	r.check(got.Err())
 	return got.Val()
