@@ -154,6 +154,9 @@ func (r *replica) snapshotDue() bool {
 		least /= thinPerKeep
 	}
 	interval := max(float64(least), size*logPerSnapshot*share) * (1 - snapshotSpread*own)
+	if r.keepsTrustedSnapshot() {
+		interval *= probationIntervals
+	}
 	old := r.node.BeforeTerms(maxTerms)
 	return fresh > 0 && !r.provisional() && (float64(fresh) >= interval || r.node.Changes() > maxChanges || r.node.Snapshot().Index < old && old <= r.applied)
 }
@@ -186,7 +189,7 @@ func (r *replica) weighed(size int64, afterDeletes bool) {
 	switch {
 	case size > s.space.SnapshotBytes:
 		r.reweigh = afterDeletes // there may be room later
-	case afterDeletes && shrunk && stored-size >= s.host.Limits.MinKeepBytes/4:
+	case afterDeletes && shrunk && !r.keepsTrustedSnapshot() && stored-size >= s.host.Limits.MinKeepBytes/4:
 		r.requestSnapshot(need{index: r.applied, weighed: true, dropLog: true}) // The log holds what was deleted.
 	case r.snapshotDue():
 		r.requestSnapshot(need{index: r.applied, weighed: true})

@@ -71,6 +71,17 @@ func (r *replica) withholds() bool {
 // must then try on every tick to transfer its leadership.
 func (r *replica) seeksSuccessor() bool { return r.withholds() && r.node.Leads() }
 
+// probationIntervals is how many times the usual amount of log a replica lets grow while it keeps a trusted snapshot.
+const probationIntervals = 32
+
+// keepsTrustedSnapshot reports whether the replica puts off the snapshots that nobody has asked for, because its state
+// is not trusted yet. Below protocol level 3 its host can fall back to version 0.0.6, which knows no probation, and
+// serves whatever it finds. From the earlier snapshot and the log it computes a state of its own. That cannot help a
+// state machine with files of its own, and a disk that is filling needs the room.
+func (r *replica) keepsTrustedSnapshot() bool {
+	return r.onProbation && r.level.Protocol < raft.LevelQuery.Protocol && r.machine.Kind().Sync == nil && r.shard.space.Pressure == 0
+}
+
 // sharesSnapshots reports whether peers may be given this replica's snapshots.
 func (r *replica) sharesSnapshots() bool { return !r.withholds() && r.diverged == nil }
 
