@@ -40,6 +40,8 @@ func withBuild(builds []string, identity string) []string {
 	return builds[max(0, len(builds)-mostCaught):]
 }
 
+func (r probationRecord) caughtBuilds() []string { return slices.Concat(r.Differed, r.Reported) }
+
 // noteCaught records that the host's build has differed while it was tried out.
 func (a *Agent) noteCaught() {
 	a.probation.Lock()
