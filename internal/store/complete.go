@@ -26,6 +26,8 @@ type scope int
 
 const (
 	startOnly scope = iota + 1
+	// unsharedOnly leaves out the snapshots of which the second backend has no other copy: see [Store.hasOneCopy].
+	unsharedOnly
 	wholeCopy
 )
 
@@ -332,6 +334,10 @@ func (s *Store) checkPiece(c *checking) (bytes int, done bool, err error) {
 	if !more {
 		return 0, true, cmp.Or(c.damage, c.of.names.CheckOpen())
 	}
+	if c.scope == unsharedOnly && p.blob != 0 && p.chunk == 0 && s.hasOneCopy(c.of, p.blobID()) {
+		c.walk.turn.chunk = c.walk.turn.snapshot.Chunks()
+		return 0, false, nil
+	}
 	before := c.walk.turn
 	if bytes, err = s.readPiece(&c.walk.turn, c.of, p); err != nil { // a single error may be transient, so the piece is read again
 		c.walk.turn = before
@@ -354,6 +360,22 @@ func (s *Store) checkPiece(c *checking) (bytes int, done bool, err error) {
 		c.damage = fmt.Errorf("group %d cannot be read: %w", p.group, asDamaged(err))
 	}
 	return bytes, false, nil
+}
+
+// hasOneCopy reports whether deleting the second backend would lose nothing if the given snapshot were damaged. That
+// backend must name the very same file, and must be getting every batch, since one that lags may have a sound older
+// snapshot and the log after it. A backend in another folder is not asked, because its disk may hang.
+func (s *Store) hasOneCopy(authority *instance, id backend.BlobID) bool {
+	s.mu.Lock()
+	a, r := s.attached, s.current()
+	if a == nil || a.pair != r.Pair() || r.LiesApart() || a.mirror == authority {
+		s.mu.Unlock()
+		return false
+	}
+	a.mirror.users++
+	s.mu.Unlock()
+	defer s.giveBack(a.mirror)
+	return authority.sharesFileWith(a.mirror, id)
 }
 
 // pause sleeps for a moment, if the store has other goroutines that could make progress meanwhile.

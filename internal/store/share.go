@@ -201,13 +201,15 @@ func linkBlob(blob backend.Blob, from, to *instance) (bool, error) {
 }
 
 // sharesFile reports whether the second backend's file of a snapshot is the primary backend's.
-func (m *mirror) sharesFile(id backend.BlobID) bool {
-	if m.s.authority.sharer == nil || m.sharer == nil {
+func (m *mirror) sharesFile(id backend.BlobID) bool { return m.sharesFileWith(m.s.authority, id) }
+
+func (i *instance) sharesFileWith(other *instance, id backend.BlobID) bool {
+	if i.sharer == nil || other.sharer == nil {
 		return false
 	}
-	ours, ourErr := m.s.authority.sharer.BlobFile(id)
-	theirs, theirErr := m.sharer.BlobFile(id)
-	return ourErr == nil && theirErr == nil && disk.SameFile(m.s.options.FS, ours.Path, theirs.Path)
+	ours, ourErr := i.sharer.BlobFile(id)
+	theirs, theirErr := other.sharer.BlobFile(id)
+	return ourErr == nil && theirErr == nil && disk.SameFile(i.store.options.FS, ours.Path, theirs.Path)
 }
 
 // hasLinked reports whether a snapshot's file has more than one hard link. It stands in for sharesFile when the other
