@@ -109,6 +109,7 @@ func (a *Agent) mountOrders() {
 		"group/unused":   a.refuseUsed,
 		"upgrade":        a.upgrade,
 		"snapshot":       func(ctx context.Context, _ order) error { return a.host.SnapshotLongLogs(ctx) },
+		"storage/hurry":  a.hurrySwitch,
 		"group/transfer": func(ctx context.Context, o order) error { return a.host.Group(o.Group).Transfer(ctx, o.To) },
 		"group/recover":  a.recoverGroup,
 		"group/change":   a.changeGroup,

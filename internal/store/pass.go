@@ -219,7 +219,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 	// The last catch-up passes before a switch of backends are not rate-limited. They read only what was just written,
 	// so slowing them would let more be written meanwhile, and save the disk nothing.
 	if unpaid := m.synced.Ahead.Load().Unpaid(m.spent); unpaid > 0 && !m.approach.close {
-		m.s.budget.Spend(unpaid)
+		m.s.payForReading(unpaid)
 	}
 	return did, spoiling(err)
 }

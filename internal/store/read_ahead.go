@@ -13,6 +13,6 @@ func (m *mirror) beginReadingAhead() {
 		return
 	}
 	if left := m.survey().leftBytes; left > folder.StretchBytes && (m.approach.pending || left <= closeBytes) {
-		m.synced.Ahead.Store(folder.NewReadAhead(m.s.options.FS, m.s.budget))
+		m.synced.Ahead.Store(folder.NewReadAhead(m.s.options.FS, m.s.payForReading))
 	}
 }

@@ -168,7 +168,7 @@ func (i *instance) readLinked(blob backend.Blob, progressed func()) arrival {
 		if err != nil {
 			return linked
 		}
-		i.store.budget.Spend(len(chunk))
+		i.store.payForReading(len(chunk))
 		progressed()
 	}
 	return linkedAndRead

@@ -13,8 +13,8 @@ const StretchBytes = 256 << 10
 // far apart, and each would cost the device an operation. So the first read in each stretch of a file fetches the whole
 // stretch, within the disk's budget.
 type ReadAhead struct {
-	fs     disk.FS
-	budget *disk.Budget
+	fs  disk.FS
+	pay func(bytes int)
 
 	mu      sync.Mutex
 	fetched map[stretch]bool
@@ -22,9 +22,9 @@ type ReadAhead struct {
 	credit int
 }
 
-// NewReadAhead returns a ReadAhead that has fetched nothing yet.
-func NewReadAhead(fsys disk.FS, budget *disk.Budget) *ReadAhead {
-	return &ReadAhead{fs: fsys, budget: budget, fetched: map[stretch]bool{}}
+// NewReadAhead returns a ReadAhead that has fetched nothing yet. It calls pay before each fetch, to wait for the budget.
+func NewReadAhead(fsys disk.FS, pay func(bytes int)) *ReadAhead {
+	return &ReadAhead{fs: fsys, pay: pay, fetched: map[stretch]bool{}}
 }
 
 // fetch brings the stretch around an offset into the page cache, unless it has done so before.
@@ -39,7 +39,7 @@ func (r *ReadAhead) fetch(path string, offset int64) {
 	if fetched {
 		return
 	}
-	r.budget.Spend(StretchBytes)
+	r.pay(StretchBytes)
 	disk.Prefetch(r.fs, path, at.offset, StretchBytes)
 }
 
