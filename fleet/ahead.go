@@ -23,7 +23,7 @@ func (r *roller) snapshotAhead(ctx context.Context, next []afloat.HostID) {
 	for _, id := range next[:min(len(next), r.Limit)] {
 		r.ahead.Go(func() {
 			report := r.Client.surveyOf(ctx, []afloat.HostID{id}).reports[id]
-			if report != nil && report.Storage.Authority != r.course.goalOf(r.known.Load(), id, report).Backend {
+			if report != nil && report.Storage.Authority != r.course.goalOf(r.known.Load(), id, report).Backend && !r.wouldSnapshotInVain(ctx, report) {
 				_ = r.order(ctx, id, "snapshot", order{holder: r.holder})
 			}
 		})
@@ -33,7 +33,7 @@ func (r *roller) snapshotAhead(ctx context.Context, next []afloat.HostID) {
 // snapshotFirst waits for the snapshots of a host that is to be restarted and then migrated to another storage backend.
 // That can take a while, so it then checks again that the host is safe to stop.
 func (j *hostJob) snapshotFirst(ctx context.Context) error {
-	if j.course.action != actionForward || j.report.Storage.Authority == j.goal.Backend || j.migratesFirst() {
+	if j.course.action != actionForward || j.report.Storage.Authority == j.goal.Backend || j.migratesFirst() || j.wouldSnapshotInVain(ctx, j.report) {
 		return nil
 	}
 	j.enter(PhaseSnapshotting)

@@ -1,15 +1,9 @@
 package replica
 
-import "github.com/afloat-raft/afloat/internal/store"
-
 const (
 	// replayingEntries is how many entries may be unapplied before the size of the applied entries stops being a good
 	// measure of the log's length.
 	replayingEntries = 1024
-	// earlyParts sets when a log is compacted ahead of a migration to another backend: once it exceeds 1/earlyParts of
-	// the snapshot's size. That is half the threshold of the migration itself, since the log keeps growing until it is
-	// copied.
-	earlyParts = 2 * store.LogWorthCopying
 	// rehearsalEntries is how much of a log is kept for a migration while the application's next level is still to be
 	// turned on. If the group is idle by then, the commit's rehearsal has no other commands to try.
 	rehearsalEntries = 128
@@ -41,7 +35,7 @@ func (r *replica) compactForMirror() (done bool) {
 	case r.taking != nil || r.pendingNeed().urgent:
 		return false
 	case r.askedForMirror: // Ask only once, or a busy group would never be done.
-	case r.logExceeds(store.LogWorthCopying):
+	case r.logExceeds(r.shard.store.LogWorthCopying()):
 		r.requestSnapshot(need{index: r.applied, dropLog: keep == 0, urgent: true})
 		r.askedForMirror = true
 		return false
@@ -63,9 +57,10 @@ func (r *replica) logExceeds(parts int64) bool {
 }
 
 // mayCompactEarly reports whether the log is so long that a migration to another backend would first ask for a
-// snapshot, and the disk has room for one.
+// snapshot, and the disk has room for one. It takes half the migration's own threshold, since the log keeps growing
+// until it is copied.
 func (r *replica) mayCompactEarly() bool {
-	return r.alive() && r.logExceeds(earlyParts) && r.snapshotFits()
+	return r.alive() && r.logExceeds(2*r.shard.store.LogWorthCopying()) && r.snapshotFits()
 }
 
 // SnapshotLongLogs starts, ahead of a migration to another backend, the snapshots that would shorten the logs to be

@@ -37,8 +37,8 @@ func (s *Store) mirrorBytes(p record.Place) int64 {
 		log += snapshots
 	case s.options.Compacts:
 		// A longer log is not copied, since the replicas first compact it into snapshots, which frees more than it
-		// takes.
-		log = min(log, snapshots/LogWorthCopying)
+		// takes. They leave more only if there is room for that (LogWorthCopying).
+		log = min(log, snapshots/tightParts)
 	}
 	return log + reserveBytes(s.space.usedBytes)
 }

@@ -14,11 +14,11 @@ import (
 // replica that never answers only makes its group's copy take longer.
 
 const (
-	// LogWorthCopying decides whether the log after a snapshot is copied, or replaced by a new snapshot. It is copied
-	// if the snapshot is at least this many times larger. Copying is costly: each byte is read, written twice by
-	// Pebble, read back from both backends and stored in both, and a rollback must wait for that.
-	// journal/design/short-logs.md has the figures.
-	LogWorthCopying = 16
+	// The log after a snapshot is copied, and not replaced by a new snapshot, if the snapshot is at least roomyParts
+	// times as large. A byte of log is read, written twice by Pebble and read back, so it costs about four bytes of
+	// snapshot. It is also stored in both backends, so a disk that is short of room asks for tightParts.
+	// journal/design/fewer-readings.md has the figures.
+	roomyParts, tightParts = 4, 16
 	// compactionPatience is how long the copy to a new backend waits for the replicas to compact their logs, while none
 	// answers or writes a snapshot.
 	compactionPatience = 30 * time.Second
@@ -34,6 +34,19 @@ type compaction struct {
 	giveUpAt time.Duration
 	// latest, unless 0, is when the request is abandoned even if replicas are still answering or writing snapshots.
 	latest time.Duration
+}
+
+// LogWorthCopying returns how many times as large as the log after it a snapshot must be, for that log to be copied to
+// a new backend. A longer log is first replaced by a new snapshot.
+func (s *Store) LogWorthCopying() (parts int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// Such logs are at most a fifth of the store, and their copy may be a quarter larger (mirrorBytes).
+	used := s.space.usedBytes
+	if s.Space().Pressure == 0 && s.space.freeBytes >= used/roomyParts+reserveBytes(used)+s.space.largestSnapshot() {
+		return roomyParts
+	}
+	return tightParts
 }
 
 // askForCompaction asks the groups to compact whose logs the second backend would have to copy from the beginning.

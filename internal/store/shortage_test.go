@@ -221,12 +221,27 @@ func TestAMirrorOfOneLargeGroupNeedsRoomOnlyForTheLogThatItCopies(t *testing.T) 
 	r.open()
 	r.write(r.create(1, 100, 10_000))
 	r.snapshot(1, 1<<20)
-	r.leave(reserveBytes(0) + 1<<20/LogWorthCopying - 1)
+	r.leave(reserveBytes(0) + 1<<20/tightParts - 1)
 	if err := r.Migrate("twin", ""); !errors.Is(err, ErrNoSpace) {
 		t.Fatal(err)
 	}
-	r.leave(reserveBytes(0) + 1<<20/LogWorthCopying)
+	r.leave(reserveBytes(0) + 1<<20/tightParts)
 	r.must(r.Migrate("twin", ""))
+}
+
+func TestALongerLogIsCopiedOnlyIfThereIsRoomForIt(t *testing.T) {
+	r := newRig(t, 1).shareBlobs(true)
+	r.open()
+	r.write(r.create(1, 100, 10_000))
+	r.snapshot(1, 4<<20)
+	r.workFor(spaceInterval)
+	used := r.Status().DiskBytes
+	for _, c := range []struct{ free, parts int64 }{{used / 8, tightParts}, {used / 2, roomyParts}} {
+		r.leave(reserveBytes(used) + c.free)
+		if r.workFor(spaceInterval); r.LogWorthCopying() != c.parts {
+			t.Errorf("with %d bytes to spare, a log of 1/%d of its snapshot is copied; want 1/%d", c.free, r.LogWorthCopying(), c.parts)
+		}
+	}
 }
 
 // The mirror is paused, so that no failed write of its own ends it first.
