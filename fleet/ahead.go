@@ -17,13 +17,15 @@ import (
 // snapshotAhead orders the first hosts of the next wave to take their snapshots, and does not wait for them. It is
 // called once every host of the current wave has begun.
 func (r *roller) snapshotAhead(ctx context.Context, next []afloat.HostID) {
-	if r.course.action != actionForward {
+	if r.course.action != actionForward && r.course.action != actionBack {
 		return
 	}
 	for _, id := range next[:min(len(next), r.Limit)] {
 		r.ahead.Go(func() {
 			report := r.Client.surveyOf(ctx, []afloat.HostID{id}).reports[id]
-			if report != nil && report.Storage.Authority != r.course.goalOf(r.known.Load(), id, report).Backend && !r.wouldSnapshotInVain(ctx, report) {
+			if report != nil && r.course.action == actionBack {
+				r.readEarly(ctx, report)
+			} else if report != nil && report.Storage.Authority != r.course.goalOf(r.known.Load(), id, report).Backend && !r.wouldSnapshotInVain(ctx, report) {
 				_ = r.order(ctx, id, "snapshot", order{holder: r.holder})
 			}
 		})

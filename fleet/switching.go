@@ -116,3 +116,36 @@ func (a *Agent) hurrySwitch(context.Context, order) error {
 	a.host.Storage().HurrySwitch(hurryTime)
 	return nil
 }
+
+// readEarly orders a host that is to be rolled back to begin the reading for its switch, so that little is left of it
+// when the host's turn comes. It does not wait for that. Up to version 0.1.0 a host does not know the order.
+func (r *roller) readEarly(ctx context.Context, report *Report) {
+	to := r.course.goalOf(r.known.Load(), report.ID, report).Backend
+	if report.Storage.Mirror == to && report.Storage.Target == "" {
+		_ = r.order(ctx, report.ID, "storage/read-early", order{holder: r.holder, Backend: to})
+	}
+}
+
+// earlyReading is a host's last order to read ahead of a switch.
+type earlyReading struct {
+	sync.Mutex
+	sender   holder
+	withdraw func() // nil before the first order
+}
+
+func (a *Agent) readEarly(_ context.Context, o order) error {
+	a.early.Lock()
+	defer a.early.Unlock()
+	a.early.sender, a.early.withdraw = o.holder, a.host.Storage().ReadEarly(o.Backend)
+	return nil
+}
+
+// keepOnlyFor is called before a migration begins. It withdraws the early reading, unless the same run of a controller
+// has ordered both.
+func (e *earlyReading) keepOnlyFor(sender holder) {
+	e.Lock()
+	defer e.Unlock()
+	if e.withdraw != nil && (sender.Epoch == 0 || sender != e.sender) {
+		e.withdraw()
+	}
+}

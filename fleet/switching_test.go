@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -63,4 +65,51 @@ func TestASwitchBackIsHurriedOnlyWhileItsHostLeadsNothingAndCanBeSpared(t *testi
 		f.must(<-ended)
 		f.expectAll("v1", "flat", "pebble")
 	})
+}
+
+// verifiedBytes returns how much a host has read back from its second backend.
+func (f *testFleet) verifiedBytes(id afloat.HostID) int64 {
+	return f.agent(id).Host().Storage().Status().VerifiedBytes
+}
+
+func TestOnlyTheRollbackThatHasOrderedAnEarlyReadingReliesOnIt(t *testing.T) {
+	for _, byOperator := range []bool{false, true} {
+		t.Run(fmt.Sprint("an operator switches: ", byOperator), func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				const logBytes = 128 << 10
+				f := startFleet(t, 3, 1, 3, "v1")
+				f.must(f.Forward(f.ctx, Rollout{}))
+				_, err := f.onGroup(1, func(g *afloat.Group) ([]byte, error) { return g.Propose(f.ctx, make([]byte, logBytes)) })
+				f.must(err)
+				before := map[afloat.HostID]int64{}
+				for id := afloat.HostID(1); id <= 3; id++ {
+					f.awaitStatus("the write is verified", func(Status) bool { return f.verifiedBytes(id) >= logBytes })
+					before[id] = f.verifiedBytes(id)
+				}
+				var second afloat.HostID
+				var reread int64
+				var hosts []afloat.HostID
+				f.must(f.Back(f.ctx, Rollout{OnEvent: func(e Event) {
+					if e.Phase == PhaseChecking && !slices.Contains(hosts, e.Host) {
+						if hosts = append(hosts, e.Host); len(hosts) == 2 {
+							second = e.Host
+							f.awaitStatus("the host has read early", func(Status) bool { return f.verifiedBytes(second) >= before[second]+logBytes })
+							if before[second] = f.verifiedBytes(second); byOperator {
+								f.must(f.Migrate(f.ctx, second, "flat", "", nil))
+								reread = f.verifiedBytes(second) - before[second]
+							}
+						}
+					}
+					if e.Phase == PhaseComparing && e.Host == second && !byOperator {
+						reread = f.verifiedBytes(second) - before[second]
+					}
+				}}))
+				if reread >= logBytes != byOperator {
+					t.Errorf("host %d has read %d bytes for its switch", second, reread)
+				}
+				f.expectAll("v1", "flat", "pebble")
+			})
+		})
+	}
 }

@@ -13,7 +13,7 @@ func pacedStore(t *testing.T) *rig {
 	r := newRig(t, 1).shareBlobs(true)
 	r.options.Drivers[0] = bigFlat("flat")
 	r.options.Drivers[0].SharesBlobs = true
-	r.options.Budget.MaxBytesPerSecond = 1 << 20
+	r.options.Budget.MaxBytesPerSecond, r.options.ScrubInterval = 1<<20, -1
 	r.open()
 	r.write(r.create(1, 10, 100))
 	r.snapshot(1, sharedBytes)

@@ -92,9 +92,10 @@ type session struct {
 	full, requested, mustReopen bool
 	// passedOver says that the current full verification has skipped data that is damaged in the primary backend.
 	passedOver bool
-	// rereading is set from a switch of backends until the former primary has been read again from the device. cached
-	// says that the second backend's files may still be in the page cache.
+	// rereading is set from a switch of backends, or the beginning of an early reading, until the second backend has
+	// been read again from the device. cached says that its files may still be in the page cache.
 	rereading, cached bool
+	early             earlyReading
 	// verifyAt is when the next round of copying to the second backend should also read the entries back and compare
 	// them.
 	verifyAt time.Duration
@@ -124,6 +125,7 @@ func (m *mirror) startOver(requested bool) {
 		}
 	}
 	m.full, m.mustReopen, m.passedOver = true, true, false
+	m.early = earlyReading{}
 	m.requested, m.approach.close = requested, false
 	m.enter(copying)
 }
@@ -180,6 +182,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 			return did, err
 		}
 	}
+	m.attendToEarlyReading(pending)
 	m.intend(pending)
 	progress := laboured
 	if m.spent, m.stride = 0, m.stepBytes(); m.attachment != nil && !pending && !m.full && !m.rereading {
@@ -383,12 +386,14 @@ func (m *mirror) leaveMemory() error {
 // readsShared reports whether to read a snapshot file that both backends share by a hard link. Such a file needs no
 // comparison. But a requested verification and a switch of backends both claim that the second backend is complete, so
 // they check that the file is readable.
-func (m *mirror) readsShared() bool { return m.requested || m.approach.pending }
+func (m *mirror) readsShared() bool { return m.requested || m.approach.pending || m.early.begun }
 
 // evict drops the second backend's files from the page cache. Shared snapshot files stay, unless they are to be read.
+// They leave only once for an early reading, so that the restart after the switch may still find them there.
 func (m *mirror) evict() error {
 	dir := m.place.Dir(m.s.options.Dir)
-	if m.cached = false; m.readsShared() {
+	if m.cached = false; m.readsShared() && !m.early.evicted {
+		m.early.evicted = m.early.begun
 		return disk.EvictAll(m.s.fs, dir)
 	}
 	return disk.EvictUnshared(m.s.fs, dir)

@@ -12,7 +12,7 @@ func (m *mirror) beginReadingAhead() {
 	if !m.previews() || m.approach.close {
 		return
 	}
-	if left := m.survey().leftBytes; left > folder.StretchBytes && (m.approach.pending || left <= closeBytes) {
+	if left := m.survey().leftBytes; left > folder.StretchBytes && (m.approach.pending || m.early.begun && m.rereading || left <= closeBytes) {
 		m.synced.Ahead.Store(folder.NewReadAhead(m.s.options.FS, m.s.payForReading))
 	}
 }

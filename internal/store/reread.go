@@ -12,6 +12,22 @@ import (
 // checksums. The earlier results stay valid meanwhile, so that backend keeps getting every batch, and the file VERIFIED
 // is unchanged.
 
+// doubtAll marks all of the second backend to be read again from the device.
+func (m *mirror) doubtAll() {
+	for _, c := range m.shadows {
+		c.blob.linked = c.blob.linked && m.sharesFile(c.blob.id)
+		c.doubt()
+	}
+	m.emptyCacheFirst()
+}
+
+// emptyCacheFirst makes the second backend leave the page cache before any more of it is verified.
+func (m *mirror) emptyCacheFirst() {
+	if m.cached = true; m.phase == verifying {
+		m.enter(copying)
+	}
+}
+
 // doubt marks everything that is verified so far to be read again.
 func (c *shadow) doubt() {
 	c.reread, c.doubted = 0, c.checked

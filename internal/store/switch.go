@@ -95,22 +95,22 @@ func (s *Store) awaitSwitch() {
 }
 
 // intend notes whether a switch to the second backend is pending. A newly requested switch must verify that backend
-// afresh, so all of its data is marked to be read again (reread.go). A backend that may answer reads from its memory is
-// reopened for that.
+// afresh, so all of its data is marked to be read again (reread.go), unless that was done for it a little earlier
+// (early_reading.go). A backend that may answer reads from its memory is reopened for that.
 func (m *mirror) intend(pending bool) {
 	if pending == m.approach.pending {
 		return
 	}
 	if m.approach = (approach{pending: pending}); !pending {
+		m.early = earlyReading{}
 		return
 	}
-	for _, c := range m.shadows {
-		c.blob.linked = c.blob.linked && m.sharesFile(c.blob.id)
-		c.doubt()
+	if m.early.begun && m.stillShares() {
+		m.emptyCacheFirst()
+		return
 	}
-	if m.cached = true; m.phase == verifying {
-		m.enter(copying) // so that the cache is emptied first
-	}
+	m.early = earlyReading{}
+	m.doubtAll()
 	if driver, _ := m.s.options.driver(m.place.Backend); !driver.ReadsFromFiles && !m.mustReopen {
 		m.startOver(m.requested)
 	}
@@ -353,7 +353,7 @@ func (m *mirror) decide(h *hold) (bool, error) {
 // verified again from the device, against the known checksums.
 func (m *mirror) swap(held time.Duration) {
 	s := m.s
-	m.approach, m.measureAt = approach{}, 0
+	m.approach, m.early, m.measureAt = approach{}, earlyReading{}, 0
 	for _, c := range m.shadows {
 		sums := c.sums
 		c.forgetVerified()
