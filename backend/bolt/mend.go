@@ -2,12 +2,9 @@ package bolt
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/grouptable"
-	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
@@ -45,31 +42,4 @@ func (b *instance) copyOf(group backend.GroupID, index uint64) (found *backend.E
 		}
 	}
 	return found
-}
-
-// commitBeforeCopies returns the meta page of the commit before the newest, if that commit is whole and the store has a
-// copy of every later batch. bbolt copies pages on write, so damage to a page of the newest commit leaves it intact.
-func commitBeforeCopies(o backend.Options, f disk.File, size int64) (_ meta, found bool) {
-	metas, err := readMetas(f, size)
-	if err != nil || len(metas) < 2 || len(o.Copies) == 0 {
-		return meta{}, false
-	}
-	trial := newInstance(o)
-	return metas[1], trial.load(f, size, metas[1]) == nil && o.CheckSequence(trial.head.sequence) == nil
-}
-
-// loadOrGoBack is load. If the newest commit is damaged, it loads the one before where it may. rewriteMeta then
-// erases the newer meta page.
-func (b *instance) loadOrGoBack(f disk.File, size int64, newest meta) error {
-	err := b.load(f, size, newest)
-	if !errors.Is(err, backend.ErrDamaged) || b.options.ReadOnly { // bbolt itself always opens the newest commit
-		return err
-	}
-	earlier, found := commitBeforeCopies(b.options, f, size)
-	if !found {
-		return err
-	}
-	b.groups, b.garbage = grouptable.NewPacked(), map[backend.GroupID]struct{}{}
-	b.dropped = newest
-	return b.load(f, size, earlier)
 }

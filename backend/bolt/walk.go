@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -23,6 +24,9 @@ const (
 	branchPage   = 0x01
 	leafPage     = 0x02
 	freelistPage = 0x10
+
+	// noFreelist stands in a meta page for a commit without a list of free pages.
+	noFreelist = math.MaxUint64
 
 	maxDepth = 32
 )
@@ -63,7 +67,10 @@ func newWalker(file io.ReaderAt, size int64, m meta) (*walker, error) {
 	}
 	w := &walker{file: file, meta: m, seen: make([]bool, pages)}
 	_ = w.claim(0, 2)
-	return w, w.freelist(native.Uint64(m.bytes[32:]))
+	if freelist := native.Uint64(m.bytes[32:]); freelist != noFreelist {
+		return w, w.freelist(freelist)
+	}
+	return w, nil
 }
 
 // CheckFile validates the bbolt file of a state machine that keeps its own state in bbolt. It reads the whole file,
@@ -106,7 +113,7 @@ func (w *walker) walkBuckets(only []byte, visit visitor) error {
 			err = w.node(root, bucket[16:], nil, maxDepth, 0, visit) // a non-empty bucket that is inlined in its parent page
 		}
 	}
-	if n := uint64(len(w.seen)); err == nil && w.seenSum != n*(n+1)/2 {
+	if n := uint64(len(w.seen)); err == nil && freelist != noFreelist && w.seenSum != n*(n+1)/2 {
 		return malformed(freelist, "leaves out pages that are not in use")
 	}
 	return err

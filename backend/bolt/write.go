@@ -152,6 +152,9 @@ func (b *instance) commit() error {
 	if err := b.bucket.Put(headKey, seal(headKey, b.head.append(nil))); err != nil {
 		return err
 	}
+	if err := b.noteEarlierRoot(); err != nil {
+		return err
+	}
 	if err := b.tx.Commit(); err != nil {
 		return err
 	}

@@ -127,7 +127,7 @@ func (in *instance) replayLog(at position) (doubt doubtful, err error) {
 			return doubt, damaged("%s is cut short", s.path)
 		}
 		b = slices.Grow(b[:0], n)[:n]
-		if err := s.readAt(s.file, b, at.offset); err != nil {
+		if err := in.readForReplay(s, b, at.offset); err != nil {
 			return doubt, err
 		}
 		walk := frames{s.salt, at.offset, b}
@@ -155,6 +155,20 @@ func (in *instance) replayLog(at position) (doubt doubtful, err error) {
 			}
 		}
 	}
+}
+
+// readForReplay reads the rest of a segment. With Options.Mend it opens the file for reading only, since only then does
+// the store deal with a bad sector.
+func (in *instance) readForReplay(s *segment, b []byte, offset uint32) error {
+	if !in.options.Mend {
+		return s.readAt(s.file, b, offset)
+	}
+	f, err := in.options.FS.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return s.readAt(f, b, offset)
 }
 
 // checkTail decides whether the replay of the log has stopped at a torn write or at damage. It returns ErrDamaged if

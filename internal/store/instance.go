@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/syncguard"
@@ -218,7 +219,15 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 		}
 	}
 	o.FS = retrying
-	return i.open(driver, o, copies, isMirror)
+	if err = i.open(driver, o, copies, isMirror); !errors.Is(err, syscall.EIO) || len(o.Copies) == 0 || o.ReadOnly {
+		return err
+	}
+	retrying.Blanks = new(folder.Blanks) // The bad sector may hold only batches that have copies.
+	defer retrying.Blanks.End()
+	if o.FS = retrying; i.open(driver, o, copies, isMirror) == nil {
+		return nil
+	}
+	return err
 }
 
 // open is one attempt of recover. copies is ignored for a mirror.

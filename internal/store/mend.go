@@ -72,7 +72,7 @@ func (copies lastCopies) rewrite(b backend.Backend) backend.Batch {
 	}
 	for _, g := range slices.Sorted(maps.Keys(tails)) {
 		if tail := tails[g]; len(tail) > 0 {
-			if _, err := b.Entries(g, tail[0].Index, tail[len(tail)-1].Index, math.MaxInt32); errors.Is(err, backend.ErrDamaged) {
+			if _, err := b.Entries(g, tail[0].Index, tail[len(tail)-1].Index, math.MaxInt32); unreadable(err) {
 				repair.Updates = append(repair.Updates, backend.Update{Group: g, Cut: tail[0].Index, Entries: tail})
 			}
 		}

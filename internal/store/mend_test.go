@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -111,6 +112,32 @@ func TestDamageWithinTheLastTwoBatchesIsPutBackFromTheirCopies(t *testing.T) {
 	}
 }
 
+func TestABadSectorWithinTheLastTwoBatchesIsPutBackFromTheirCopies(t *testing.T) {
+	for _, driver := range []backend.Driver{flat.Driver(), pebble.Driver()} {
+		for batch := range 2 {
+			t.Run(fmt.Sprint(driver.Name, "/", batch), func(t *testing.T) {
+				c := newCopyingChronicle(t, 1, driver)
+				for step := range 12 {
+					c.step(backend.GroupID(1 + step%3))
+				}
+				data := c.writeLong(20_000)
+				c.crash(false)
+				broken := 0
+				for path, content := range files(t, c.disk, c.current().Authority.Dir(c.options.Dir)) {
+					if at := strings.Index(content, string(data[batch][:16])); at >= 0 {
+						c.must(c.disk.BreakSector(path, int64(at+8192)))
+						broken++
+					}
+				}
+				if broken == 0 {
+					t.Fatal("no file has the data")
+				}
+				c.wantMendedByAStart()
+			})
+		}
+	}
+}
+
 func TestTheFirstBatchAfterAStartIsPutBackFromItsCopy(t *testing.T) {
 	r := newRig(t, 1).upgraded()
 	r.open()
@@ -171,6 +198,32 @@ func TestBoltsLastTwoBatchesArePutBackFromTheirCopies(t *testing.T) {
 			harm(c, data)
 		})
 	}
+}
+
+// The last commit shares the page of the batch before it, which also holds older entries.
+func TestBoltGoesBackTwoCommitsToPutBackTheBatchBeforeTheLast(t *testing.T) {
+	c := &chronicle{newRig(t, 1, "bolt").upgraded(), map[string]bool{}}
+	c.options.Dir, c.options.FS, c.options.CopiedBytes = t.TempDir(), nil, 0
+	c.open()
+	for step := range 60 {
+		c.step(backend.GroupID(1 + step%3))
+	}
+	for range 8 { // So the two logs do not end on one page.
+		c.writeLong(3000)
+	}
+	data := c.writeLong(3000)
+	c.stopCleanly()
+	path := filepath.Join(c.current().Authority.Dir(c.options.Dir), "log.db")
+	b, err := os.ReadFile(path)
+	c.must(err)
+	page := bytes.Index(b, data[0]) / 4096
+	for binary.NativeEndian.Uint64(b[page*4096:]) != uint64(page) {
+		page--
+	}
+	clear(b[page*4096:][:512])
+	c.must(os.WriteFile(path, b, 0o600))
+	c.wantExported(1, 2)
+	c.wantMendedByAStart()
 }
 
 // wantExported demands that the export of a damaged store has the whole log of some groups.

@@ -23,6 +23,8 @@ type RetryingFS struct {
 	RealTime bool
 	// OnLasting, unless nil, is told of each file with a read that has failed at every try.
 	OnLasting func(path string)
+	// Blanks, unless nil, makes the pages that fail at every try read as zeros, until it is ended.
+	Blanks *Blanks
 }
 
 func (p RetryingFS) Open(path string) (disk.File, error) {
@@ -39,8 +41,15 @@ type retryingFile struct {
 	path string
 }
 
-// ReadAt tries readTries times, or until LastingTime has passed if the disk is slow to fail, but at least twice.
 func (f retryingFile) ReadAt(b []byte, offset int64) (int, error) {
+	if blanks := f.fs.Blanks; blanks != nil && !blanks.ended.Load() {
+		return blanks.read(f, b, offset)
+	}
+	return f.retry(b, offset)
+}
+
+// retry tries readTries times, or until LastingTime has passed if the disk is slow to fail, but at least twice.
+func (f retryingFile) retry(b []byte, offset int64) (int, error) {
 	now := f.fs.Now
 	for try, end := 1, now()+LastingTime; ; try++ {
 		n, err := f.File.ReadAt(b, offset)
