@@ -163,12 +163,27 @@ func (s *Store) removeInstance(fsys disk.FS, p record.Place) error {
 		err = s.setAsideIfUnknown(p)
 	}
 	if err == nil {
-		err = disk.RemoveAll(fsys, p.Dir(s.options.Dir))
+		err = s.removeFolderOf(fsys, p)
 	}
 	if o.release(); err != nil || !s.isOutside(p) {
 		return err
 	}
 	return ignoreAbsent(s.fs.Remove(p.OwnerPath()))
+}
+
+// removeFolderOf deletes a backend's files, at the pace of fsys.
+func (s *Store) removeFolderOf(fsys disk.FS, p record.Place) error {
+	dir := p.Dir(s.options.Dir)
+	if s.pinned == nil {
+		return disk.RemoveAll(fsys, dir)
+	}
+	view := func(pinned disk.FS) disk.FS {
+		if fsys == s.fs {
+			return pinned
+		}
+		return disk.Paced(pinned, s.budget, func() disk.Pacing { return disk.PaceWrites })
+	}
+	return folder.Removal{View: view, Admit: s.pinned.Check}.Remove(dir)
 }
 
 // liesIn reports whether path, which need not exist yet, is dir or is below it.

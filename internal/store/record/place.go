@@ -37,9 +37,12 @@ func (p Place) Dir(storeDir string) string {
 	return filepath.Join(storeDir, fmt.Sprintf("%s-%016x", p.Backend, p.Instance))
 }
 
+// OwnerPrefix begins the name of each file of [Place.OwnerPath].
+const OwnerPrefix = "OWNER-"
+
 // OwnerPath names the file that says which copy of the store owns a backend instance outside the store's folder.
 func (p Place) OwnerPath() string {
-	return filepath.Join(p.Parent, fmt.Sprintf("OWNER-%016x", p.Instance))
+	return filepath.Join(p.Parent, fmt.Sprintf("%s%016x", OwnerPrefix, p.Instance))
 }
 
 // ServedPath names the file that says after which start of the store a backend outside the store's folder was last the
