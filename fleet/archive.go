@@ -70,8 +70,8 @@ type archiver struct {
 	floor atomic.Uint64
 	// full means that the store's last answer to a write was that it has no room.
 	full atomic.Bool
-	// damagedAt, unless it is 0, is the number of a cut that needs an object which is missing. The auditing goroutine
-	// writes it.
+	// damagedAt, unless it is 0, is the number of a cut that needs an object which is missing or has changed. The
+	// auditing goroutine writes it.
 	damagedAt atomic.Uint64
 
 	// renewing is the batch of snapshots of all groups, and mending is the batch of snapshots of the groups that have
@@ -230,16 +230,20 @@ func (a *archiver) cut(ctx context.Context) error {
 	last, dir := cmp.Or(a.last.Load(), new(timeline.Cut)), a.known.Load()
 	var err error
 	if dir == nil || !dir.founded() || last.Number > 0 && last.ClusterID != dir.ClusterID {
-		if dir, err = a.directoryFor(ctx, last); err != nil {
+		if dir, err = a.directoryFor(ctx, last); dir == nil {
 			return err
 		}
 	}
 	finished := a.finishedBatch() // Read before the pause, so that its snapshots are older than the cut.
 	at := a.pauseFleet(ctx, dir.Hosts, a.pauseLimit)
-	if dir, err = a.directoryFor(ctx, last); err != nil { // Read after the pause, so that it lists every group that any state can refer to.
-		return err
+	dir, unconfirmed := a.directoryFor(ctx, last) // Read after the pause, so that it lists every group that any state can refer to.
+	if dir == nil {
+		return unconfirmed
 	}
 	copies, behind, err := at.planCopies(dir, last, a.unseenGroups(ctx, at, dir, last))
+	if unconfirmed != nil && (err == nil || len(behind) > 0) {
+		behind, err = append(behind, DirectoryGroup), cmp.Or(err, unconfirmed)
+	}
 	if err != nil && at.late {
 		a.pauseLimit = min(2*a.pauseLimit, mostPauseLimit)
 	} else if at.took < a.pauseLimit/8 {
@@ -255,6 +259,9 @@ func (a *archiver) cut(ctx context.Context) error {
 	}
 	pack := timeline.NewPack(a.store, a.EncryptTo, last.Number)
 	if err := a.copyLogs(ctx, at, copies, pack); err != nil {
+		return err
+	}
+	if err := a.stopIfWentBack(ctx, at, last, copies); err != nil {
 		return err
 	}
 	next, err := a.describe(ctx, at, dir, last, copies, pack)
@@ -295,17 +302,22 @@ func (a *archiver) goesOnWithout(behind []afloat.GroupID) bool {
 // they had in the previous restore point, last. Their logs are archived from there once they have a quorum again.
 func leaveBehind(next, last *timeline.Cut, behind []afloat.GroupID) {
 	for _, group := range behind {
-		next.Groups = append(next.Groups, *last.Find(group))
+		if group != DirectoryGroup {
+			next.Groups = append(next.Groups, *last.Find(group))
+		}
 	}
 	slices.SortFunc(next.Groups, func(a, b timeline.Group) int { return cmp.Compare(a.Group, b.Group) })
 	next.Behind = behind
 }
 
 // directoryFor reads the current directory. It fails if the fleet is still being bootstrapped or restored, or if last
-// belongs to another cluster.
+// belongs to another cluster. If the directory's group does not answer, it returns the newest copy that it knows of
+// together with the error, provided that is of last's cluster.
 func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Directory, error) {
 	h, err := a.headOnce(ctx)
-	if err != nil {
+	if known := a.known.Load(); err != nil && known != nil && known.founded() && known.ClusterID == last.ClusterID {
+		return known, err
+	} else if err != nil {
 		return nil, err
 	}
 	dir, err := a.directoryAt(ctx, h.revision())

@@ -44,13 +44,15 @@ type instant struct {
 	// programs names the programs of the hosts that serve an application group and are not on probation, in which a new
 	// build's state is not yet trusted. onProbation names the other programs that hold such a group.
 	programs, onProbation []string
+	// up has how long each host that counts had run.
+	up map[afloat.HostID]time.Duration
 	// took is how long the hosts took to pause.
 	took time.Duration
 }
 
 // pauseFleet pauses all hosts that answer, resumes them, and returns where their logs ended.
 func (c *Client) pauseFleet(ctx context.Context, hosts []Host, limit time.Duration) *instant {
-	at := &instant{id: rand.Uint64(), ends: map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd{}, absent: map[afloat.HostID]error{}}
+	at := &instant{id: rand.Uint64(), ends: map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd{}, absent: map[afloat.HostID]error{}, up: map[afloat.HostID]time.Duration{}}
 	errs, replies := make([]error, len(hosts)), make([]pausedHost, len(hosts))
 	// The first call opens the connections, and finds the hosts that would only keep the others waiting.
 	fanOut(len(hosts), func(i int) { errs[i] = c.call(ctx, hosts[i], answerWait, "/v1/archive/ready", archiveRequest{}, nil) })
@@ -122,6 +124,7 @@ func (at *instant) add(host afloat.HostID, reply pausedHost, err error) {
 		at.absent[host] = err
 		return
 	}
+	at.up[host] = reply.Up
 	for i := range reply.Ends {
 		end := &reply.Ends[i]
 		if at.ends[end.Group] == nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/replica"
 )
 
 // This file has the host's side of [Client.Archive]. The two large replies are encoded with gob, since they carry a
@@ -30,6 +31,8 @@ const (
 
 // archivePart is what a host remembers of the archiver.
 type archivePart struct {
+	began time.Time
+
 	mu sync.Mutex
 	// pause is the host's latest pause, and pauseID is the archiver's id for it.
 	pause   *afloat.Pause
@@ -64,6 +67,8 @@ type pausedHost struct {
 	// Program is the identity of the host's program as its `serve-replay` command would report it, regardless of its
 	// Config.
 	Program string
+	// Up is how long the host has run. Version 0.1.0 does not say.
+	Up time.Duration
 }
 
 // logRange asks for a group's entries after After, up to Last. If the two are equal, it only asks for confirmation that
@@ -82,11 +87,13 @@ type logPage struct {
 	Entries []byte
 	Last    backend.Position
 	Error   string
-	// Gap means that the error is [afloat.ErrNotInLog].
-	Gap bool
+	// Gap means that the error is [afloat.ErrNotInLog]. Differs means that the log has another entry in the place of the
+	// range's After.
+	Gap, Differs bool
 }
 
 func (a *Agent) mountArchive() {
+	a.archive.began = time.Now()
 	mount := func(path string, serve func(http.ResponseWriter, *http.Request, *archiveRequest) error) {
 		a.Mount("POST /v1/archive/"+path, OperatorsOnly, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			var req archiveRequest
@@ -140,7 +147,7 @@ func (a *Agent) serveResume(w http.ResponseWriter, _ *http.Request, req *archive
 		return err
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	_ = gob.NewEncoder(w).Encode(pausedHost{ends, afloat.Release{}.Identity()}) // A write error only means that the archiver has gone.
+	_ = gob.NewEncoder(w).Encode(pausedHost{ends, afloat.Release{}.Identity(), time.Since(a.archive.began)}) // A write error only means that the archiver has gone.
 	return nil
 }
 
@@ -235,7 +242,7 @@ func (a *Agent) sendLog(ctx context.Context, want logRange, send func(*logPage) 
 	case err != nil && ctx.Err() != nil:
 		return errors.Join(send(&logPage{Group: want.Group, Error: context.Cause(ctx).Error()}), context.Cause(ctx))
 	case err != nil:
-		return send(&logPage{Group: want.Group, Error: err.Error(), Gap: errors.Is(err, afloat.ErrNotInLog)})
+		return send(&logPage{Group: want.Group, Error: err.Error(), Gap: errors.Is(err, afloat.ErrNotInLog), Differs: errors.Is(err, replica.ErrOtherEntry)})
 	case want.After == want.Last:
 		return send(&logPage{Group: want.Group, Last: want.Last})
 	}

@@ -25,6 +25,8 @@ type logCopy struct {
 	// mayHave means that some host failed for a reason other than a gap in its log, and so may still have the entries.
 	// broken means that the group's archived log starts over at this restore point.
 	mayHave, broken, done bool
+	// wentBack means that the group has lost entries which it had committed at the previous cut: see archive_went_back.go.
+	wentBack bool
 }
 
 // newLogCopy plans the copy of a group's log up to end. before is the group's record in the previous cut, or nil if the
@@ -32,6 +34,7 @@ type logCopy struct {
 func (at *instant) newLogCopy(end *afloat.LogEnd, before *timeline.Group) *logCopy {
 	l := &logCopy{logRange: logRange{Group: end.Group, Incarnation: end.Incarnation, Last: end.Last}, end: end}
 	if before == nil || before.Incarnation != end.Incarnation || before.Index >= end.Last.Index && before.Position() != end.Last {
+		l.wentBack = before != nil && before.Incarnation == end.Incarnation
 		l.beginAnew(at)
 		return l
 	}
@@ -115,6 +118,7 @@ func (a *archiver) copyFrom(ctx context.Context, id afloat.HostID, waiting map[a
 			return h.wrap(fmt.Errorf("it has sent more of group %d than was asked for", page.Group))
 		case page.Error != "":
 			l.failure, l.mayHave = h.wrap(errors.New(page.Error)), l.mayHave || !page.Gap
+			l.wentBack = l.wentBack || page.Differs
 			delete(waiting, l.Group)
 			continue
 		case len(page.Entries) > 0:

@@ -11,7 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 )
 
-// This file has what the archiver does beside its cuts: it deletes what has expired, and notices what is missing.
+// This file has what the archiver does beside its cuts: it deletes what has expired, and notices what is missing or
+// has changed.
 
 // keepPruning periodically chooses the oldest restore point to keep. It deletes the older ones in a later round, once a
 // stored restore point has recorded that choice. The first rounds come soon, in case the archiver is restarted often.
@@ -40,7 +41,7 @@ func (a *archiver) keepPruning(ctx context.Context) {
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// keepAuditing makes every group's archived log start over if the archive has lost something that the last cut needs.
+// keepAuditing makes every group's archived log start over if something that the last cut needs is missing or damaged.
 // Cuts then count again only once they have new snapshots.
 func (a *archiver) keepAuditing(ctx context.Context) {
 	// An audit comes after leastCuts cuts, or one for each namesPerCut names that the last audit has listed.

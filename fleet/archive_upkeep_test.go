@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -134,4 +136,68 @@ func TestAGroupThatStopsOrHangsIsLeftBehindAndARestartKeepsTheLag(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestAnArchiverThatFindsAChangedObjectBeginsAgainFromSnapshots(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		live := startFleet(t, 1, 2, 1, "v2")
+		store := live.newArchive()
+		a := live.archiveTo(store, 0)
+		live.countUp(1, 2)
+		first := a.awaitCut()
+		base, err := timeline.ReadCut(live.ctx, store, first.Find(1).Base)
+		live.must(err)
+		paths, err := filepath.Glob(fmt.Sprintf("%s/data/*-%.32s", store, base.Snapshots[0].SHA256))
+		live.must(err)
+		live.must(os.WriteFile(paths[0], make([]byte, base.Snapshots[0].Bytes), 0o600))
+		cut := a.await("there are new snapshots", func(c *timeline.Cut) bool { return c.Restorable() && c.Find(1).Began > first.Number })
+		if _, counts := live.backupAt(live.newCopy(), store, cut); !slices.Equal(counts, []uint64{1, 2}) {
+			t.Errorf("%s has %v", cut, counts)
+		}
+	})
+}
+
+func TestACheckNoticesThatTheNewestCutsWereDeleted(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		live := startFleet(t, 1, 1, 1, "v2")
+		store := live.newArchive()
+		a := live.archiveTo(store, 0)
+		kept := a.awaitCut()
+		a.awaitCut()
+		live.countUp(1)
+		a.awaitCut()
+		live.mustFail(a.stop(), context.Canceled)
+		names, err := store.List(live.ctx, "cuts", fmt.Sprintf("cuts/%012d", kept.Number))
+		live.must(err)
+		live.must(store.Delete(live.ctx, names))
+		_, err = timeline.Check(live.ctx, store, nil)
+		live.mustFail(err, timeline.ErrDamaged)
+	})
+}
+
+func TestTheLogIsStillCopiedWhileTheDirectoryHasNoQuorum(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		live := startFleet(t, 3, 3, 1, "v2") // Each host has one group, and the directory.
+		dir, err := live.Directory(live.ctx)
+		live.must(err)
+		kept := dir.Groups[0]
+		store := live.newArchive()
+		a := live.archiveTo(store, 0)
+		a.awaitCut()
+		live.stop(except(dir.hostIDs(), kept.Hosts[0])...)
+		live.countUp(kept.Group)
+		written := time.Now()
+		uneven := *a.await("the write is archived", func(c *timeline.Cut) bool { return c.Time.After(written) })
+		if !slices.Contains(uneven.Behind, DirectoryGroup) {
+			t.Errorf("the groups %v are behind", uneven.Behind)
+		}
+		uneven.AcceptBehind()
+		saved, _ := live.backupAt(live.newCopy(), store, &uneven)
+		next := startEmpty(t, 3, 1, "v2")
+		next.must(next.Restore(next.ctx, saved, nil))
+		next.expectCountedUp(kept.Group)
+	})
 }

@@ -497,6 +497,9 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [fleet-archive-16: with a frozen host, splits left no restorable cut](bugs/fleet/fleet-archive-16-a-frozen-host-and-splits.md)
 - [fleet-archive-17: a host's backup did not record that its replicas differed](bugs/fleet/fleet-archive-17-an-import-forgot-a-difference.md)
 - [fleet-archive-18: a host that restarted on 0.0.6 served during a restore](bugs/fleet/fleet-archive-18-the-baseline-served-in-a-restore.md)
+- [losses-5: the archive followed a fleet whose disks were all put back](bugs/fleet/losses-5-the-archive-followed-a-fleet-that-went-back.md)
+- [losses-6: the archiver built on an object that had changed](bugs/fleet/losses-6-a-changed-object-went-unnoticed.md)
+- [losses-7: while the directory had no quorum, no group's log was archived](bugs/fleet/losses-7-no-log-was-copied-without-the-directory.md)
 - [fleet-archive-19: a fenced fleet acknowledged writes](bugs/fleet/fleet-archive-19-a-fenced-host-elected-an-unfenced-one.md)
 - [fleet-archive-20: a fence of 0.1.0 stopped a live fleet](bugs/fleet/fleet-archive-20-an-old-fence-stopped-a-live-fleet.md)
 - [fleet-trust-1: hosts that had passed went back on probation](bugs/fleet/fleet-trust-1-passed-hosts-went-back-on-probation.md)
@@ -564,6 +567,9 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [storage-97: a file that could not be read counted as absent](bugs/storage/storage-97-an-unread-file-counted-as-absent.md)
 - [storage-98: a later step ran although an earlier one had failed](bugs/storage/storage-98-a-later-step-ran-after-a-failure.md)
 - [storage-99: a damaged last batch was not put back from its copy](bugs/storage/storage-99-a-damaged-last-batch-was-not-put-back.md)
+- [losses-1: on bolt, a damaged page of the batch before the last lost writes](bugs/storage/losses-1-bolt-went-back-only-one-commit.md)
+- [losses-2: a bad sector in the last batch led to a salvage](bugs/storage/losses-2-a-bad-sector-in-the-last-batch.md)
+- [losses-3: deleting a former backend took another store's files, or a volume's](bugs/storage/losses-3-a-deletion-took-others-files.md)
 - [storage-100: two guarantees that had been traded for speed](bugs/storage/storage-100-two-trades-for-speed.md)
 - [storage-101: a bad sector in a file that could be written again took the host out](bugs/storage/storage-101-bad-sectors-in-what-can-be-written-again.md)
 - [storage-102: after a failed sync, an idle host on Pebble went on as healthy](bugs/storage/storage-102-an-idle-host-outlived-its-backend.md)

@@ -116,6 +116,8 @@ func AwaitLog(history backend.Incarnation, after, last backend.Position) Task {
 			return raft.Waiting, err
 		case n.Stored() < last.Index:
 			return raft.Waiting, nil
+		case !n.Holds(after) && after.Index+1 >= n.First():
+			return raft.Waiting, ErrOtherEntry
 		case !n.Holds(after):
 			return raft.Waiting, ErrNotInLog
 		}
@@ -135,3 +137,6 @@ func AwaitApplied(index uint64) Task {
 
 // ErrOverwritten means that an entry was never committed.
 var ErrOverwritten = errors.New("a later leader has overwritten that entry")
+
+// ErrOtherEntry is an [ErrNotInLog] for a position at whose index the log has another entry, which is committed.
+var ErrOtherEntry = fmt.Errorf("%w, but another in its place", ErrNotInLog)
