@@ -497,6 +497,7 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [fleet-archive-16: with a frozen host, splits left no restorable cut](bugs/fleet/fleet-archive-16-a-frozen-host-and-splits.md)
 - [fleet-archive-17: a host's backup did not record that its replicas differed](bugs/fleet/fleet-archive-17-an-import-forgot-a-difference.md)
 - [fleet-archive-18: a host that restarted on 0.0.6 served during a restore](bugs/fleet/fleet-archive-18-the-baseline-served-in-a-restore.md)
+- [losses-4: `Init` at every start founded a second cluster on a lost disk](bugs/core/losses-4-init-at-every-start.md)
 - [losses-5: the archive followed a fleet whose disks were all put back](bugs/fleet/losses-5-the-archive-followed-a-fleet-that-went-back.md)
 - [losses-6: the archiver built on an object that had changed](bugs/fleet/losses-6-a-changed-object-went-unnoticed.md)
 - [losses-7: while the directory had no quorum, no group's log was archived](bugs/fleet/losses-7-no-log-was-copied-without-the-directory.md)

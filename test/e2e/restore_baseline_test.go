@@ -17,6 +17,16 @@ import (
 
 // The baseline knows nothing of restores, and a supervisor may start it at any time.
 func TestTheBaselineOpensNoStoreDuringARestoreAndEachAfterIt(t *testing.T) {
+	restoreAcrossTheBaseline(t, false)
+}
+
+// Some hosts may not have heard of the restore yet, so the baseline opens their stores.
+func TestHostsThatRestartOnTheBaselineDuringARestoreFoundNoGroup(t *testing.T) {
+	restoreAcrossTheBaseline(t, true)
+}
+
+// restoreAcrossTheBaseline cuts a restore off, and starts the baseline on its stores: at once, or when all hosts know of it.
+func restoreAcrossTheBaseline(t *testing.T, atOnce bool) {
 	const keys, groups = 200, 600 // A restore works on fewer groups at once, so it can be cut off before it has begun some.
 	earlier := shell{t, t.Context()}.buildBaseline()[1].Path
 	r := newRig(t, local.Options{Hosts: 1, Groups: groups})
@@ -42,11 +52,13 @@ func TestTheBaselineOpensNoStoreDuringARestoreAndEachAfterIt(t *testing.T) {
 	}
 	// readAll fails the test if a key is missing, and returns the error of any that cannot be read in time.
 	readAll := func(patience time.Duration) error {
-		client, err := kv.Dial(r.ctx, kv.ClientOptions{Addrs: []string{cluster.Hosts[0].Client}})
-		r.check(err)
-		defer client.Close()
 		ctx, cancel := context.WithTimeout(r.ctx, patience)
 		defer cancel()
+		client, err := kv.Dial(ctx, kv.ClientOptions{Addrs: []string{cluster.Hosts[0].Client, cluster.Hosts[1].Client, cluster.Hosts[2].Client}})
+		if err != nil {
+			return err
+		}
+		defer client.Close()
 		var all errgroup.Group
 		for key := range keys {
 			all.Go(func() error {
@@ -69,17 +81,23 @@ func TestTheBaselineOpensNoStoreDuringARestoreAndEachAfterIt(t *testing.T) {
 	if err := admin.Restore(restoring, saved, func(fleet.CopyProgress) { cutOff() }); err == nil || restoring.Err() == nil {
 		t.Fatalf("the restore was not cut off, and has returned %v", err)
 	}
-	for _, h := range cluster.Hosts {
-		r.eventually("each host knows of the restore", func() bool {
-			report, err := admin.Report(r.ctx, h.ID)
-			return err == nil && report.Directory > 0
-		})
-	}
-	for _, p := range hosts {
-		p.kill()
-	}
-	for _, h := range cluster.Hosts {
-		r.refuses("needs a newer release", earlier, "host", "--cluster", file, "--id", h.ID, "--runtime-dir", runtimeDir)
+	if atOnce {
+		if restartOn(earlier); readAll(3*time.Second) == nil {
+			t.Error("groups serve that have not been restored")
+		}
+	} else {
+		for _, h := range cluster.Hosts {
+			r.eventually("each host knows of the restore", func() bool {
+				report, err := admin.Report(r.ctx, h.ID)
+				return err == nil && report.Directory > 0
+			})
+		}
+		for _, p := range hosts {
+			p.kill()
+		}
+		for _, h := range cluster.Hosts {
+			r.refuses("needs a newer release", earlier, "host", "--cluster", file, "--id", h.ID, "--runtime-dir", runtimeDir)
+		}
 	}
 
 	restartOn(newProgram)

@@ -4,6 +4,7 @@ package scenario
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -94,4 +95,31 @@ func TestAnAnchorRemembersAFoundingThoughEveryHostHasLostItsDisk(t *testing.T) {
 		build := anchoredBuild(t)
 		wantNoSecondFounding(t, startGroup(t, 3, 3, build), build)
 	})
+}
+
+func TestInitFoundsNoSecondClusterOnAnchoredHostsThatHaveLostTheirDisks(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		anchors := afloattest.RuntimeDir(t)
+		build := with(oldBuild, func(c *afloat.Config) { c.AnchorDir = anchors })
+		c := startGroup(t, 3, 3, build)
+		rebootAllWithoutDisks(t, c, build)
+		wantErr(t, c.Host(1).Init(c.Context()), afloat.ErrExists)
+
+		notes, err := filepath.Glob(anchors + "/host-1-*.store")
+		check(t, err)
+		check(t, os.Remove(notes[0])) // as the error advises
+		check(t, c.Host(1).Init(c.Context()))
+	})
+}
+
+func rebootAllWithoutDisks(t *testing.T, c *afloattest.Cluster, build afloattest.Build) {
+	for _, id := range c.IDs() {
+		c.Kill(id)
+		c.Reboot(id)
+		c.Wipe(id)
+	}
+	for _, id := range c.IDs() {
+		check(t, c.Start(id, build))
+	}
 }

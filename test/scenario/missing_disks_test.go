@@ -53,6 +53,26 @@ func TestOneHostWithItsVolumeKeepsTheClusterFromBeingFoundedAgain(t *testing.T) 
 	})
 }
 
+// The host is configured as when it founded the cluster alone. The group is idle, or has just been written to.
+func TestAFounderThatKnowsNoPeerAndHasLostItsDiskFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	for _, idle := range []time.Duration{0, time.Minute} {
+		t.Run(idle.String(), func(t *testing.T) {
+			t.Parallel()
+			testenv.RunOnFakeClock(t, func(t *testing.T) {
+				c := startGroup(t, 3, 3, oldBuild)
+				write(t, c.Leader(1), 1)
+				c.Kill(1)
+				c.Reboot(1)
+				c.Wipe(1)
+				time.Sleep(idle)
+				check(t, c.Start(1, with(oldBuild, func(c *afloat.Config) { c.Peers = nil })))
+				wantErr(t, c.Host(1).Init(c.Context()), afloat.ErrExists)
+			})
+		})
+	}
+}
+
 // If each empty host rejoined before the next one stopped, every volume would be stale.
 func TestVolumesThatGoMissingAMomentApartServeWhenTheyReturn(t *testing.T) {
 	t.Parallel()
