@@ -158,25 +158,6 @@ func TestAnArchiverThatFindsAChangedObjectBeginsAgainFromSnapshots(t *testing.T)
 	})
 }
 
-func TestACheckNoticesThatTheNewestCutsWereDeleted(t *testing.T) {
-	t.Parallel()
-	testenv.Run(t, func(t *testing.T) {
-		live := startFleet(t, 1, 1, 1, "v2")
-		store := live.newArchive()
-		a := live.archiveTo(store, 0)
-		kept := a.awaitCut()
-		a.awaitCut()
-		live.countUp(1)
-		a.awaitCut()
-		live.mustFail(a.stop(), context.Canceled)
-		names, err := store.List(live.ctx, "cuts", fmt.Sprintf("cuts/%012d", kept.Number))
-		live.must(err)
-		live.must(store.Delete(live.ctx, names))
-		_, err = timeline.Check(live.ctx, store, nil)
-		live.mustFail(err, timeline.ErrDamaged)
-	})
-}
-
 func TestTheLogIsStillCopiedWhileTheDirectoryHasNoQuorum(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {

@@ -571,6 +571,7 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [losses-1: on bolt, a damaged page of the batch before the last lost writes](bugs/storage/losses-1-bolt-went-back-only-one-commit.md)
 - [losses-2: a bad sector in the last batch led to a salvage](bugs/storage/losses-2-a-bad-sector-in-the-last-batch.md)
 - [losses-3: deleting a former backend took another store's files, or a volume's](bugs/storage/losses-3-a-deletion-took-others-files.md)
+- [losses-8: with no free inode, a host on Pebble took no deletes, and under `--into` did not start](bugs/storage/losses-8-no-inode-for-pebble.md)
 - [storage-100: two guarantees that had been traded for speed](bugs/storage/storage-100-two-trades-for-speed.md)
 - [storage-101: a bad sector in a file that could be written again took the host out](bugs/storage/storage-101-bad-sectors-in-what-can-be-written-again.md)
 - [storage-102: after a failed sync, an idle host on Pebble went on as healthy](bugs/storage/storage-102-an-idle-host-outlived-its-backend.md)

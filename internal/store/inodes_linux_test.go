@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+
+	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
 // smallVolume mounts a tmpfs until the test ends.
@@ -31,6 +33,35 @@ func TestAFileThatFindsNoInodeDoesNotUseUpTheReserve(t *testing.T) {
 	if left := r.reserve.HeldBytes(); held == 0 || left != held {
 		t.Fatalf("the reserve had %d bytes, and has %d", held, left)
 	}
+}
+
+func TestPebbleOnAnotherVolumeGoesOnAndStartsWithNoFreeInode(t *testing.T) {
+	r, volume := newRig(t, 1, "flat", "pebble"), smallVolume(t, "size=1g,nr_inodes=300")
+	r.options.Dir, r.options.FS, r.options.ReserveBytes = t.TempDir(), nil, defaultReserveBytes
+	r.open()
+	t.Cleanup(func() { _ = r.Close() })
+	r.write(r.create(1, 10, 100))
+	r.must(r.Migrate("pebble", volume))
+	r.reach(Following)
+	r.must(r.DropMirror())
+	r.workFor(spaceInterval)
+	takeInodes := func() {
+		for {
+			f, err := os.CreateTemp(volume, "other")
+			if err != nil {
+				return
+			}
+			r.must(f.Close())
+		}
+	}
+	takeInodes()
+	log, err := r.drawingOn(r.authority.reserve, r.authority, func() folder.Allowance { return folder.LogAllowance }).Create(volume + "/next.log")
+	r.must(err)
+	r.must(log.Close())
+	r.stopCleanly()
+	takeInodes()
+	r.open()
+	r.check()
 }
 
 // The flat files of 93481c62 have no SYNCED, and only a start may use a spare inode for it.

@@ -136,7 +136,7 @@ func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backe
 		i.names.FS = i.outside.pinned
 	}
 	if p.Parent != "" {
-		i.reserve = &folder.Reserve{FS: s.options.FS, Path: p.ReservePath()}
+		i.reserve = s.newReserve(p.ReservePath(), p.SparePath())
 		i.reserve.Measure()
 	}
 	if how == asMirror {

@@ -227,8 +227,9 @@ func (s *Store) watchSpace() {
 	if s.options.Now() >= measureAt {
 		s.measureSpace(authority)
 	}
-	s.refillSpares()
+	s.reserve.Spares.Refill()
 	if authority.reserve != s.reserve {
+		authority.reserve.Spares.Refill()
 		_, _ = s.refill(s.reserve, s.options.Dir, 0) // for STORE alone
 	}
 	s.mu.Lock()

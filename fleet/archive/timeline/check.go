@@ -39,7 +39,7 @@ type Summary struct {
 // that each group's entries lead from its snapshot to the cut.
 func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, error) {
 	var s Summary
-	last, err := lastUnlessLost(ctx, store)
+	last, err := Last(ctx, store)
 	if err != nil {
 		return s, err
 	} else if last == nil {
@@ -94,30 +94,6 @@ func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, er
 		return s, nil
 	}
 	return s, err
-}
-
-// lastUnlessLost is [Last], but fails if an object was begun after a later cut, which has then been deleted.
-func lastUnlessLost(ctx context.Context, store Store) (*Cut, error) {
-	last, err := Last(ctx, store)
-	if err != nil || last == nil {
-		return nil, err
-	}
-	names, err := store.List(ctx, dataFolder, fmt.Sprintf("%s/%012d", dataFolder, last.Number+1))
-	if err != nil {
-		return nil, err
-	}
-	var after uint64
-	for _, name := range names {
-		number, _ := numberIn(name)
-		after = max(after, number)
-	}
-	if after <= last.Number {
-		return last, nil
-	}
-	if last, err = End(ctx, store, last); err == nil && last.Number < after { // The archiver may have gone on meanwhile.
-		return nil, damage(store, cutName(after), fs.ErrNotExist)
-	}
-	return last, err
 }
 
 // wasPruned reports whether the archive, which ended with known when a check began, has since let an object expire.

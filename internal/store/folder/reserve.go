@@ -47,6 +47,8 @@ const (
 type Reserve struct {
 	FS   disk.FS
 	Path string
+	// Spares are the inodes that are reserved on the same disk.
+	Spares *Spares
 
 	// mu is held across changes to the file. heldBytes is its size, and wantedBytes
 	// the size that it should have. Both may be read without the lock.

@@ -12,6 +12,8 @@ import (
 const (
 	WitnessName = "WITNESS"
 	ReserveName = "RESERVE"
+	// SpareName is the folder that reserves inodes.
+	SpareName = "SPARE"
 )
 
 // Place names one instance of a backend, and says where its files are. The zero Place is no instance.
@@ -69,4 +71,9 @@ func (p Place) WitnessPath(storeDir string) string {
 // ReservePath names the file that reserves disk space for a backend outside the store's folder.
 func (p Place) ReservePath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("%s-%016x", ReserveName, p.Instance))
+}
+
+// SparePath names the folder that reserves inodes for a backend outside the store's folder.
+func (p Place) SparePath() string {
+	return filepath.Join(p.Parent, fmt.Sprintf("%s-%016x", SpareName, p.Instance))
 }
