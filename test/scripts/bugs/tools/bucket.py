@@ -1,5 +1,5 @@
 """A real S3 server, SeaweedFS, on loopback; and a proxy before it that can be cut. Run these scripts through isolated.sh."""
-import glob, os, socket, subprocess, threading, time
+import os, socket, subprocess, threading, time
 from rig import *
 
 S3 = BASE + 190
@@ -17,8 +17,9 @@ def start_s3(folder=None):
     folder = folder or DIR + "/weed"
     os.makedirs(folder, exist_ok=True)
     ports = [("-%s" % name, S3 + i) for i, name in enumerate("s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc".split())]
-    p = spawn(["weed", "server", "-dir", folder, "-ip", "127.0.0.1", "-s3", "-s3.port.iceberg=0", "-master.telemetry=false", "-master.electionTimeout=1s", "-master.volumeSizeLimitMB", 512, "-volume.max", 32, *sum(ports, ())], "weed.log")
-    atexit.register(lambda: [os.remove(s) for s in glob.glob("/tmp/seaweedfs-*-%d?.sock" % (S3 // 10))])
+    # The server's parts meet at sockets in /tmp that are named for their ports, which scripts in other namespaces use too. So its folder is its /tmp.
+    own_tmp = ["unshare", "--mount", "sh", "-c", 'exec 3<"$(command -v weed)" && mount --bind "$0" /tmp && exec /proc/self/fd/3 "$@"', folder]
+    p = spawn([*own_tmp, "server", "-dir", "/tmp", "-ip", "127.0.0.1", "-s3", "-s3.port.iceberg=0", "-master.telemetry=false", "-master.electionTimeout=1s", "-master.volumeSizeLimitMB", 512, "-volume.max", 32, *sum(ports, ())], "weed.log")
     if not until(lambda: s3("PUT", "afloat") and s3("PUT", "afloat/warm", "--data-binary", "x" * 9000).returncode == 0, 60, 0.5):
         raise RuntimeError("no S3 server: " + open(p.log).read()[-600:])
     return p
