@@ -105,8 +105,12 @@ func (d *Directory) forTheLog() *Directory {
 
 func (a *Agent) keepAnnouncing() {
 	var asked time.Time
+	var unlisted unlistedRecord
 	for {
 		e := a.edition.Load()
+		if err := unlisted.keep(a); err != nil && a.ctx.Err() == nil {
+			a.log.Warn("this host's backups may not say which of the application's own groups the hosts have held", "err", err)
+		}
 		if err := a.announce(); err != nil && a.ctx.Err() == nil {
 			a.log.Error("this host cannot announce its addresses", "err", err)
 			_ = sleep(a.ctx, longPoll)

@@ -1,8 +1,10 @@
 package fleet
 
 import (
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
@@ -139,5 +141,35 @@ func TestABackupIsPartialThoughTheLostGroupIsBeyondThoseThatItsHostAnnounces(t *
 		})
 		f.accept(4)
 		f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup)
+	})
+}
+
+// Host 4 has held the group alone, and its backup is lost.
+func TestAFleetThatIsRestoredFromItsHostsBackupsStillMissesAnUnlistedGroup(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 4, 1, 3)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+		f.up("v1")
+		_, err := f.agent(4).Host().Create(f.ctx, unlistedGroup, "counter", 4)
+		f.must(err)
+		awaitOn := func(id afloat.HostID, what string, met func(*Agent) bool) {
+			f.awaitStatus(what, func(Status) bool { return met(f.agent(id)) })
+		}
+		awaitOn(1, "host 1 has noted the group", func(a *Agent) bool {
+			note, _ := a.host.Storage().Note(unlistedNote)
+			return len(note) > len("null")
+		})
+		backups, fork := f.backUp(1, 2, 3), f.agent(1).Host().ClusterID().Fork()
+		f.stop(1, 2, 3, 4)
+		f.restoreInto(fork, backups, 1, 2, 3)
+		f.accept(1, 2, 3)
+		for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
+			f.must(f.Recover(f.ctx, f.planRecovery(group, 4)))
+		}
+		awaitOn(1, "the group is announced again", func(a *Agent) bool { return len(a.newest().Announced[4].Unlisted) > 0 })
+		if _, err := f.BackupFleet(f.ctx, t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), fmt.Sprint("group ", unlistedGroup)) {
+			t.Errorf("a backup without the group says %v", err)
+		}
 	})
 }

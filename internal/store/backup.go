@@ -143,7 +143,7 @@ func (s *Store) backUp(w io.Writer, groups []backend.GroupID, inMemory map[strin
 				return
 			}
 		}
-		_ = yield(s.noteCarrier(groups)) && yield(carrier(inMemory, groups))
+		slices.Values(s.carriers(groups, inMemory))(yield)
 	})
 }
 

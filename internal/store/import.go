@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -41,13 +43,16 @@ func Import(o Options, to string, r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	dst := &importer{Backend: s.authority, levels: map[string]backend.Level{}}
+	dst := &importer{Backend: s.authority, levels: map[string]backend.Level{}, notes: map[string][]byte{}}
 	if err = fill(dst); err == nil && dst.inMemory != nil {
 		err = disk.ReplaceFile(s.fs, s.inMemoryPath(), encodeInMemory(dst.inMemory))
 	}
-	if err == nil && dst.note != nil { // A note is tied to the cluster's id, and must be there once the store can be used.
-		if err = s.amend(func(r *record.Record) error { r.Join(clusterID); return nil }); err == nil {
-			err = s.SaveNote(CarriedNote, dst.note)
+	if err == nil && len(dst.notes) > 0 { // A note is tied to the cluster's id, and must be there once the store can be used.
+		err = s.amend(func(r *record.Record) error { r.Join(clusterID); return nil })
+	}
+	for _, name := range slices.Sorted(maps.Keys(dst.notes)) {
+		if err == nil {
+			err = s.SaveNote(name, dst.notes[name])
 		}
 	}
 	if err == nil {
@@ -101,8 +106,8 @@ type importer struct {
 	levels map[string]backend.Level
 	// inMemory has the content of the IN-MEMORY file, if the backup carried one: see in_memory.go.
 	inMemory map[string]backend.Level
-	// note is the [CarriedNote], if the backup carried one.
-	note []byte
+	// notes has those of carriedNotes that the backup has carried.
+	notes map[string][]byte
 }
 
 func (im *importer) Apply(batch backend.Batch) error {
@@ -111,10 +116,12 @@ func (im *importer) Apply(batch backend.Batch) error {
 			im.inMemory, batch.Updates = word, batch.Updates[:last]
 		}
 	}
-	if last := len(batch.Updates) - 1; last >= 0 {
-		if note, ok := carriedNote(batch.Updates[last].State); ok {
-			im.note, batch.Updates = note, batch.Updates[:last]
+	for _, u := range slices.Backward(batch.Updates) {
+		name, note, ok := carriedNote(u.State)
+		if !ok {
+			break
 		}
+		im.notes[name], batch.Updates = note, batch.Updates[:len(batch.Updates)-1]
 	}
 	for i := range batch.Updates {
 		u, level := &batch.Updates[i], backend.FirstLevel

@@ -172,7 +172,7 @@ func (s *Store) export(p record.Place, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	sources := []backend.Source{readable, s.noteCarrier(groups), carrier(inMemory, groups)}
+	sources := append([]backend.Source{readable}, s.carriers(groups, inMemory)...)
 	switch err := backend.ExportParts(s.beginBackup(w), slices.Values(sources)); {
 	case err != nil:
 		return err
