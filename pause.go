@@ -22,6 +22,8 @@ var (
 	// ErrNotInLog means that a replica has already discarded its log at the given position, or has another entry
 	// there.
 	ErrNotInLog = replica.ErrNotInLog
+	// ErrOtherEntry is the ErrNotInLog of a replica that has another committed entry there.
+	ErrOtherEntry = replica.ErrOtherEntry
 
 	errPauseLapsed = errors.New("afloat: the pause has ended by itself")
 )

@@ -14,7 +14,6 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/replica"
 )
 
 // This file has the host's side of [Client.Archive]. The two large replies are encoded with gob, since they carry a
@@ -242,7 +241,7 @@ func (a *Agent) sendLog(ctx context.Context, want logRange, send func(*logPage) 
 	case err != nil && ctx.Err() != nil:
 		return errors.Join(send(&logPage{Group: want.Group, Error: context.Cause(ctx).Error()}), context.Cause(ctx))
 	case err != nil:
-		return send(&logPage{Group: want.Group, Error: err.Error(), Gap: errors.Is(err, afloat.ErrNotInLog), Differs: errors.Is(err, replica.ErrOtherEntry)})
+		return send(&logPage{Group: want.Group, Error: err.Error(), Gap: errors.Is(err, afloat.ErrNotInLog), Differs: errors.Is(err, afloat.ErrOtherEntry)})
 	case want.After == want.Last:
 		return send(&logPage{Group: want.Group, Last: want.Last})
 	}

@@ -55,6 +55,9 @@ func TestOneHostWithItsVolumeKeepsTheClusterFromBeingFoundedAgain(t *testing.T) 
 
 // The host is configured as when it founded the cluster alone. The group is idle, or has just been written to.
 func TestAFounderThatKnowsNoPeerAndHasLostItsDiskFoundsNoSecondCluster(t *testing.T) {
+	if testenv.RealClock {
+		t.Skip("the peers must call within a time limit, which on the real clock would measure the machine")
+	}
 	t.Parallel()
 	for _, idle := range []time.Duration{0, time.Minute} {
 		t.Run(idle.String(), func(t *testing.T) {
