@@ -50,7 +50,7 @@ func (f *testFleet) addTimes(group afloat.GroupID, client uint64, times int) {
 
 func TestAnArchiverFencesAFleetWhoseDisksWereAllPutBack(t *testing.T) {
 	t.Parallel()
-	for name, writesSince := range map[string]int{"a shorter log": 0, "another log": 20} {
+	for name, writesSince := range map[string]int{"a shorter log": 0, "another log": 40} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testenv.Run(t, func(t *testing.T) {
@@ -58,6 +58,9 @@ func TestAnArchiverFencesAFleetWhoseDisksWereAllPutBack(t *testing.T) {
 				live.addTimes(1, 7, 1)
 				store := live.newArchive()
 				putBack := live.snapshotDisks(1, 2, 3)
+				for turn := range 9 { // So the two histories do not reach the same term.
+					live.must(live.Transfer(live.ctx, 1, afloat.HostID(1+turn%3)))
+				}
 				live.addTimes(1, 8, 5)
 				a := live.archiveTo(store, 0)
 				a.awaitCut()
