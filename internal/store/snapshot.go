@@ -3,8 +3,9 @@ package store
 import (
 	"crypto/sha256"
 	"fmt"
-	"hash"
 	"io"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -111,7 +112,7 @@ type SnapshotWriter struct {
 	chunk  []byte
 	chunks int
 	size   int64
-	sum    hash.Hash
+	sums   snapshotSums
 	err    error
 	// admitted is the size that the snapshot was expected to reach, for which space was set aside.
 	admitted int64
@@ -142,7 +143,7 @@ func (s *Store) CreateSnapshotOf(g backend.GroupID, bytes int64) (*SnapshotWrite
 	id := backend.BlobID{Group: g, Number: s.blobs.last}
 	s.holdBlob(id).unfinished = true
 	s.authority.blobs[id] = true
-	return &SnapshotWriter{blobHandle: blobHandle{s: s, id: id}, admitted: bytes, sum: sha256.New()}, nil
+	return &SnapshotWriter{blobHandle: blobHandle{s: s, id: id}, admitted: bytes, sums: snapshotSums{sha256.New(), xxh3.New()}}, nil
 }
 
 // Write adds bytes. It waits for the disk's budget.
@@ -150,7 +151,7 @@ func (w *SnapshotWriter) Write(p []byte) (written int, err error) {
 	for written < len(p) && w.err == nil {
 		n := min(len(p)-written, backend.ChunkBytes-len(w.chunk))
 		w.chunk = append(w.chunk, p[written:written+n]...)
-		w.sum.Write(p[written : written+n]) // To hash a whole chunk at once would keep the processor from the writes.
+		w.sums.add(p[written : written+n]) // To hash a whole chunk at once would keep the processor from the writes.
 		written += n
 		if len(w.chunk) == backend.ChunkBytes {
 			w.storeChunk()
@@ -181,8 +182,11 @@ func (w *SnapshotWriter) Finish(h *backend.Snapshot) error {
 	if w.err != nil {
 		return w.err
 	}
-	h.Blob, h.Size = w.id.Number, w.size
-	w.sum.Sum(h.Sum[:0])
+	pair := w.sums.pair()
+	h.Blob, h.Size, h.Sum = w.id.Number, w.size, pair.sha
+	if w.chunks >= leastQuickChunks {
+		w.s.keepSums(w.id, pair)
+	}
 	return nil
 }
 
@@ -211,7 +215,8 @@ type SnapshotReader struct {
 	unread []byte
 	// buffer is the memory that Read uses for one chunk after another.
 	buffer []byte
-	sum    hash.Hash
+	check  *snapshotCheck // nil until the first Read
+	err    error          // what check has found
 	// fromDevice means that the snapshot left the page cache before the first Read.
 	fromDevice bool
 }
@@ -233,7 +238,7 @@ func (s *Store) openSnapshot(g backend.GroupID, h backend.Snapshot) (*SnapshotRe
 		return nil, fmt.Errorf("snapshot %d of group %d: %w", h.Index, g, backend.ErrNotFound)
 	}
 	s.holdBlob(id)
-	return &SnapshotReader{blobHandle: blobHandle{s: s, id: id}, header: h, sum: sha256.New()}, nil
+	return &SnapshotReader{blobHandle: blobHandle{s: s, id: id}, header: h}, nil
 }
 
 // Chunk returns chunk n, for sending. It waits for the disk's budget.
@@ -251,23 +256,28 @@ func (r *SnapshotReader) chunk(n int, buf *[]byte) (chunk []byte, err error) {
 	return chunk, err
 }
 
-// Read reads the bytes in order and without pacing, for a restore. If the snapshot fails its SHA-256, Read returns
-// [backend.ErrDamaged] in place of the last chunk, so that a caller that never reads up to io.EOF sees the error too.
+// Read reads the bytes in order and without pacing, for a restore. If the snapshot fails its checksum, Read returns
+// an error in place of the last chunk, so that a caller that never reads up to io.EOF sees the error too. That is
+// [backend.ErrDamaged] if the checksum was the SHA-256, as it always is after a failure: see quick_sums.go.
 func (r *SnapshotReader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 {
+		if r.err != nil {
+			return 0, r.err
+		}
 		if r.next == r.header.Chunks() {
 			return 0, io.EOF
 		}
 		if r.next == 0 {
-			r.fromDevice = r.leaveCache()
+			r.fromDevice, r.check = r.leaveCache(), r.s.beginCheck(r.id, &r.header)
 		}
 		chunk, err := r.nextChunk()
 		if err != nil {
 			return 0, fmt.Errorf("read snapshot %d of group %d: %w", r.header.Index, r.id.Group, asDamage(err))
 		}
-		r.sum.Write(chunk)
-		if r.next+1 == r.header.Chunks() && [sha256.Size]byte(r.sum.Sum(nil)) != r.header.Sum {
-			return 0, r.s.wrongSum(r.id, r.header.Index)
+		if r.check.add(chunk); r.next+1 == r.header.Chunks() {
+			if r.err = r.check.finish(r.header.Index); r.err != nil {
+				return 0, r.err
+			}
 		}
 		r.unread = chunk
 		if r.next++; r.next == r.header.Chunks() && r.fromDevice {
