@@ -64,7 +64,9 @@ func (f *osFile) readDirect(p []byte, offset int64) (done int) {
 	if from == 0 || f.writable { // At the start of a page any large buffer is aligned, not only one from ForOneReading.
 		return 0
 	}
-	if done, _ = f.File.ReadAt(p[:from], offset); done < from || f.readCached(p[from:][:PageBytes], offset+int64(from)) > 0 {
+	// Asking the cache for a page that it lacks has that page fetched. So ask for the last, which must be read through the
+	// cache in any case, unless it is whole.
+	if done, _ = f.File.ReadAt(p[:from], offset); done < from || f.readCached(p[len(p)-1:], offset+int64(len(p)-1)) > 0 {
 		return done
 	}
 	direct := openDirect(f.File, os.O_RDONLY)
