@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/move"
@@ -90,10 +89,10 @@ func (m *machine) load(r *bufio.Reader) error {
 		if key, err = readSized(r, key); err != nil {
 			return err
 		}
-		if value, err = readSized(r, value); err != nil {
+		if value, err = readSized(r, nil); err != nil {
 			return err
 		}
-		if !fill.add(key, value) {
+		if !fill.take(key, value) {
 			return errBadSnapshot
 		}
 	}
@@ -149,7 +148,9 @@ func readSized(r *bufio.Reader, buf []byte) ([]byte, error) {
 	if size > MaxValueBytes {
 		return nil, errBadSnapshot
 	}
-	buf = slices.Grow(buf[:0], int(size))[:size]
-	_, err = io.ReadFull(r, buf)
-	return buf, err
+	if uint64(cap(buf)) < size {
+		buf = make([]byte, size)
+	}
+	_, err = io.ReadFull(r, buf[:size])
+	return buf[:size], err
 }

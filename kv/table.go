@@ -95,6 +95,14 @@ type filler struct {
 
 // add copies key and value. It reports false if the key does not follow the last one.
 func (f *filler) add(key, value []byte) bool {
+	if len(value) > inlineBytes {
+		value = bytes.Clone(value)
+	}
+	return f.take(key, value)
+}
+
+// take is add, but the table may keep value itself.
+func (f *filler) take(key, value []byte) bool {
 	p := &f.next
 	if p.count > 0 && bytes.Compare(key, f.last) <= 0 {
 		return false
@@ -112,7 +120,7 @@ func (f *filler) add(key, value []byte) bool {
 	if p.records = appendLength(p.records, value); len(value) <= inlineBytes {
 		p.records = append(p.records, value...)
 	} else {
-		p.large = append(p.large, bytes.Clone(value))
+		p.large = append(p.large, value)
 	}
 	return true
 }
