@@ -2,31 +2,17 @@ package kv
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/move"
 	"github.com/afloat-raft/afloat/route"
-)
-
-const (
-	movesEndpoint = "/v1/kv/moves"
-	// Hosts gossip about moves. A host that knows of any move tells one other host every gossipEvery, and gossipFanout
-	// others at once when it learns of a new one.
-	gossipEvery, gossipFanout = time.Second, 4
-	// maxGossipBytes is the largest gossip message. It has room for a separate move of every slot.
-	maxGossipBytes = 2 << 20
 )
 
 // Mover is one host's part in moving slots between a fleet's groups. It carries out the moves of the groups that the host leads,
@@ -38,18 +24,13 @@ type Mover struct {
 	mover *move.Mover
 	// bases has the [afloat.Command].Base of each group on this host for which that is not 0.
 	bases sync.Map // afloat.GroupID to uint64
-	news  chan struct{}
 	agent atomic.Pointer[fleet.Agent]
-
-	learning sync.Mutex
-	moves    atomic.Pointer[route.Moves]
+	moves *moveLog
 }
 
 // NewMover returns a mover for a host that is yet to start.
 func NewMover(log *slog.Logger) *Mover {
-	m := &Mover{mover: move.NewMover(log), news: make(chan struct{}, 1)}
-	m.moves.Store(new(route.Moves))
-	return m
+	return &Mover{mover: move.NewMover(log), moves: newMoveLog()}
 }
 
 // Kind is [Kind], for state machines that report to the mover.
@@ -65,9 +46,11 @@ func (m *Mover) Closures() fleet.Closures { return m.mover }
 // Run adds the endpoints of moves to the host's admin port, and works until ctx ends.
 func (m *Mover) Run(ctx context.Context, agent *fleet.Agent) {
 	m.agent.Store(agent)
-	agent.Mount("POST "+movesEndpoint, fleet.HostsToo, http.HandlerFunc(m.hear))
+	agent.Mount("POST "+movesEndpoint, fleet.HostsToo, m.moves)
 	var gossiping sync.WaitGroup
-	gossiping.Go(func() { m.gossip(ctx, agent) })
+	for _, g := range newGossips(m.moves, agent.Self().ID, agent.Directory, agent.Client().Call) {
+		gossiping.Go(func() { g.run(ctx) })
+	}
 	m.mover.Run(ctx, movingGroups{route.Serve(agent, admitMoves)})
 	gossiping.Wait()
 }
@@ -107,7 +90,7 @@ func (m *Mover) report(group afloat.GroupID, r *move.Replica, base uint64) {
 	} else {
 		m.bases.Store(group, base)
 	}
-	m.merge(r.State().Moves)
+	m.moves.learn(r.State().Moves)
 	m.mover.Report(r)
 }
 
@@ -118,65 +101,6 @@ func (m *Mover) after(group afloat.GroupID, index uint64) uint64 {
 		return index + base.(uint64) //nolint:forcetypeassert // nothing else is stored
 	}
 	return index
-}
-
-func (m *Mover) merge(heard route.Moves) {
-	m.learn(func(known route.Moves) route.Moves { return known.Merge(heard) })
-}
-
-func (m *Mover) learn(with func(known route.Moves) route.Moves) {
-	m.learning.Lock()
-	defer m.learning.Unlock()
-	known := *m.moves.Load()
-	if next := with(known); !slices.Equal(next, known) {
-		m.moves.Store(&next)
-		select {
-		case m.news <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// hear handles gossip: it merges in the moves that another host knows, and answers with those that this host knows.
-func (m *Mover) hear(w http.ResponseWriter, r *http.Request) {
-	var heard route.Moves
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxGossipBytes)).Decode(&heard); err != nil {
-		http.Error(w, "the moves cannot be read", http.StatusBadRequest)
-		return
-	}
-	m.merge(heard)
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(m.moves.Load()) //nolint:errchkjson // It fails only if the caller has gone away.
-}
-
-// gossip spreads the moves that this host knows. Safety does not depend on it, since a group refuses every slot that it
-// does not serve. It only saves clients a redirection.
-func (m *Mover) gossip(ctx context.Context, agent *fleet.Agent) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for again := (<-chan time.Time)(nil); ; again = time.After(gossipEvery) {
-		fanout := 1
-		select {
-		case <-ctx.Done():
-			return
-		case <-m.news:
-			fanout = gossipFanout
-		case <-again:
-		}
-		dir := agent.Directory()
-		if dir == nil {
-			continue
-		}
-		others := slices.DeleteFunc(rand.Perm(len(dir.Hosts)), func(i int) bool { return dir.Hosts[i].ID == agent.Self().ID })
-		for _, i := range others[:min(fanout, len(others))] {
-			calls.Go(func() {
-				var heard route.Moves
-				if agent.Client().Call(ctx, dir.Hosts[i], gossipEvery, movesEndpoint, m.moves.Load(), &heard) == nil {
-					m.merge(heard)
-				}
-			})
-		}
-	}
 }
 
 // NewGrowth returns a [move.Growth], which spreads a fleet's slots over more groups. Below [LevelMove] it fails with

@@ -47,7 +47,7 @@ func (s *Server) topology() (t Topology) {
 	if given := s.options.Topology(); given != nil {
 		t = *given
 	}
-	t.Moves = *s.options.Mover.moves.Load()
+	t.Moves = s.options.Mover.moves.known()
 	return t
 }
 

@@ -350,8 +350,10 @@ func (s *State) movedOn(known route.Moves) bool {
 
 // moves returns the last move of each slot that any of the groups knows of.
 func (l Layout) moves() (known route.Moves) {
+	var all route.Moves
 	for _, group := range l.Groups() {
-		known = known.Merge(l[group].Moves)
+		all = append(all, l[group].Moves...)
 	}
+	known, _ = known.Update(all)
 	return known
 }

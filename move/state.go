@@ -148,7 +148,7 @@ func Learn(known route.Moves, refuser afloat.GroupID, encoded []byte) route.Move
 	if err != nil {
 		return known
 	}
-	if known = known.Merge(s.Moves); s.InDoubt {
+	if known, _ = known.Update(s.Moves); s.InDoubt {
 		return known
 	}
 	if s.In.From != 0 {

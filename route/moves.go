@@ -57,6 +57,29 @@ func (m Moves) Merge(other Moves) (merged Moves) {
 	return merged
 }
 
+// Update is like [Moves.Merge], but heard may be in any order and may overlap, and its work follows the length of heard,
+// apart from one copy of m. news are those of heard that have changed anything. Without any, updated is m itself.
+func (m Moves) Update(heard Moves) (updated, news Moves) {
+	updated = m
+	for _, moved := range heard {
+		if !moved.Slots.Valid() {
+			continue
+		}
+		// The neighbors are included, since the move may join them.
+		from := sort.Search(len(updated), func(i int) bool { return updated[i].Slots.Last+1 >= moved.Slots.First })
+		to := from + sort.Search(len(updated)-from, func(i int) bool { return updated[from+i].Slots.First > moved.Slots.Last+1 })
+		merged := updated[from:to].Merge(Moves{moved})
+		if slices.Equal(merged, updated[from:to]) {
+			continue
+		}
+		if news = append(news, moved); len(news) == 1 {
+			updated = slices.Clone(m)
+		}
+		updated = slices.Replace(updated, from, to, merged...)
+	}
+	return updated, news
+}
+
 // RangesOf returns a group's slots, sorted. founding are the slots that it had before any move.
 func (m Moves) RangesOf(group afloat.GroupID, founding []Range) []Range {
 	var come, gone []Range

@@ -42,6 +42,7 @@ func (s *Scout) Moves(ctx context.Context, replicas Replicas, slots route.Map) (
 		return nil
 	}
 	var mu sync.Mutex
+	var heard route.Moves
 	var asking errgroup.Group
 	asking.SetLimit(scoutsAtOnce)
 	groups, _ := replicas.Groups(ctx) // Without them, nothing is learned.
@@ -57,11 +58,12 @@ func (s *Scout) Moves(ctx context.Context, replicas Replicas, slots route.Map) (
 			theirs, err := move.Decode(encoded)
 			mu.Lock()
 			defer mu.Unlock()
-			known = known.Merge(theirs.Moves)
+			heard = append(heard, theirs.Moves...)
 			return err
 		})
 	}
 	_ = asking.Wait() // Any answer helps.
+	known, _ = known.Update(heard)
 	return known
 }
 
