@@ -75,7 +75,7 @@ type Client struct {
 	links   map[string]*link
 	running sync.WaitGroup
 
-	topologyAsks atomic.Uint64
+	search topologySearch
 }
 
 // Dial returns a client, once it has fetched the topology from one of the hosts.
@@ -115,7 +115,7 @@ func newClient(life context.Context, o ClientOptions, local *Server) (*Client, e
 	c.calls = dispatch.New(protocol{c}, dispatch.Options{Name: "kv", Patience: o.Patience, MaxInFlight: o.MaxInFlight})
 	c.routing.Store(&routing{topology: new(Topology)})
 	c.cluster.Store(uint64(o.Cluster))
-	c.topologyAsks.Store(uint64(rand.Uint32()))
+	c.search.turn = rand.N(math.MaxInt32 / 2)
 	if local != nil {
 		c.local = c.newLink(localAddr, local)
 	}

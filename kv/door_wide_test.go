@@ -111,3 +111,36 @@ func TestADoorLearnsTheLeadersAndIndexesOfAHostsGroupsAtOnce(t *testing.T) {
 		c.expect(":1")
 	})
 }
+
+func TestADoorDoesNotConnectToEveryHostOfAFleetThatIsSlowOrHasNoTopology(t *testing.T) {
+	for name, slow := range map[string]bool{"slow": true, "unfounded": false} {
+		t.Run(name, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+				var dials atomic.Int64
+				var mended atomic.Bool
+				founded, own := s.topology, s.topology.Hosts[1]
+				s.servers[1].options.Topology = func() *Topology { return map[bool]*Topology{true: &founded}[mended.Load()] }
+				hosts := ClientOptions{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+					if dials.Add(1); slow && !mended.Load() {
+						<-ctx.Done()
+						return nil, ctx.Err()
+					}
+					return s.network.dial(ctx, own)
+				}}
+				for i := range 600 {
+					hosts.Addrs = append(hosts.Addrs, fmt.Sprint("far-", i))
+				}
+				d, _ := openDoor(t, s.network, DoorOptions{Hosts: hosts})
+				if time.Sleep(time.Minute); dials.Load() > 50 {
+					t.Errorf("it has made %d connections in a minute", dials.Load())
+				}
+				mended.Store(true)
+				ctx, cancel := context.WithTimeout(t.Context(), deadTime+2*time.Second)
+				defer cancel()
+				if err := d.Ready(ctx); err != nil {
+					t.Fatal(err)
+				}
+			})
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -158,17 +159,23 @@ func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, 
 		}
 	}
 	last := errSilent
+	var owing sync.Map // the links that have yet to answer
 	for i := 0; ; i++ {
-		// Each call continues with the host after the one that was last tried. Otherwise one silent host could use up
-		// the time of every call.
-		next := c.topologyAsks.Add(1) % uint64(len(addrs))
-		if err := c.linkTo(addrs[next]).Send(&askTopology, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
-			deliver(answer{Lost: err})
+		l := c.search.next(c, addrs)
+		answered := waiterFunc(func(a answer) {
+			owing.Delete(l)
+			deliver(a)
+		})
+		if _, owes := owing.LoadOrStore(l, true); !owes {
+			if err := l.Send(&askTopology, afloat.RequestID{}, answered); err != nil {
+				answered(answer{Lost: err})
+			}
 		}
 		select {
 		case a := <-answers:
 			t, err := a.topology()
 			if err == nil || errors.Is(err, ErrAuth) {
+				c.search.end()
 				return t, err
 			}
 			if last = err; i >= min(len(addrs), quickTries) {
@@ -181,6 +188,50 @@ func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, 
 			return nil, fmt.Errorf("%w; the last try: %w", ctx.Err(), last)
 		}
 	}
+}
+
+// topologySearch chooses the hosts that a client asks for the topology. A connection stays open, and costs a handshake.
+// So while a large fleet is slow, or has no topology yet, each proxy must not go on to connect to every host.
+type topologySearch struct {
+	mu sync.Mutex
+	// turn goes on from one fetch to the next. Otherwise one silent host could use up the time of every fetch.
+	turn int
+	// opened has the connections that were made in vain since a fetch last succeeded. Beyond openedAtOnce, another is
+	// made only at widenAt, after a gap that doubles each time.
+	opened  []*link
+	widenAt time.Time
+	gap     time.Duration
+}
+
+const openedAtOnce, longestSearchGap = 4, 30 * time.Second
+
+// next returns the link to the next of some hosts to ask.
+func (s *topologySearch) next(c *Client, addrs []string) *link {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.turn++; len(addrs) <= 2*quickTries {
+		return c.linkTo(addrs[s.turn%len(addrs)])
+	}
+	s.opened = slices.DeleteFunc(s.opened, func(l *link) bool { return !l.isConnected() })
+	if len(s.opened) >= openedAtOnce && time.Now().Before(s.widenAt) {
+		return s.opened[s.turn%len(s.opened)]
+	}
+	l := c.linkTo(addrs[s.turn%len(addrs)])
+	if !slices.Contains(s.opened, l) {
+		if s.opened = append(s.opened, l); len(s.opened) > openedAtOnce {
+			s.gap = min(2*s.gap, longestSearchGap)
+		} else {
+			s.gap = c.options.Patience
+		}
+		s.widenAt = time.Now().Add(s.gap)
+	}
+	return l
+}
+
+func (s *topologySearch) end() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.opened = nil
 }
 
 func (a *answer) topology() (*Topology, error) {
