@@ -191,7 +191,7 @@ func (h *Host) keepAsking(peer HostID, tried func()) {
 	for pause := h.config.ElectionTimeout; h.inquiry.awaits(peer); pause = min(2*pause, longestAskPause) {
 		go func() {
 			defer tried()
-			h.askOnce(peer)
+			h.askOnce(peer, h.transport.AskForNotesPatiently)
 		}()
 		if silent := h.inquiry.silent(); silent.TooMany() { // a group may be waiting, so the pause does not grow
 			pause = min(pause, h.config.ElectionTimeout*time.Duration(1+len(silent)/asksPerTimeout))
@@ -205,10 +205,10 @@ func (h *Host) keepAsking(peer HostID, tried func()) {
 	tried()
 }
 
-func (h *Host) askOnce(peer HostID) {
+func (h *Host) askOnce(peer HostID, ask func(HostID) (runs.Answer, bool)) {
 	if h.transport.Address(peer) == "" { // a banned host has no address
 		h.amendInquiry(func(q *runs.Inquiry) { q.Drop(peer) })
-	} else if answer, ok := h.transport.AskForNotesPatiently(peer); ok {
+	} else if answer, ok := ask(peer); ok {
 		h.takeAnswers([]runs.HostAnswer{{Host: peer, Answer: answer}})
 	}
 }
@@ -222,7 +222,7 @@ func (h *Host) takeAnswers(answers []runs.HostAnswer) {
 
 // askTheRest asks the hosts for which isNear is false whether this store is an old copy. It asks through the relays, a
 // few hosts that put the question on its behalf. While the relays bring no answers and a replica is waiting for some,
-// it also asks a few hosts directly in each election timeout. Once no replica waits, it stops using the relays, and
+// it also asks a few hosts directly in each election timeout, or far fewer while handshakes are slow. Once no replica waits, it stops using the relays, and
 // asks the remaining silent hosts only rarely.
 func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
 	ctx, leaveRelays := context.WithCancel(context.Background())
@@ -269,9 +269,14 @@ func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
 			pause = longestAskPause
 		}
 		next, _ := slices.BinarySearch(left, asked+1)
-		for i := range min(len(left), asksPerTimeout) {
+		asks := min(len(left), asksPerTimeout)
+		if h.transport.Congested() { // The relays are probably just as slow, and more handshakes would slow them further.
+			asks = 1
+			idle.Store(0)
+		}
+		for i := range asks {
 			asked = left[(next+i)%len(left)]
-			go h.askOnce(asked)
+			go h.askOnce(asked, h.transport.AskAside)
 		}
 	}
 }

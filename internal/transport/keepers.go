@@ -110,11 +110,13 @@ func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
 
 // openLine dials a side connection to a host, which carries watermarks and no Raft message. As in any handshake, that
 // host's records of this host's store show whether the store is an old copy.
-func (t *Transport) openLine(ctx context.Context, host backend.HostID, dialTimeout time.Duration) (*conn, error) {
+func (t *Transport) openLine(ctx context.Context, host backend.HostID, dialTimeout time.Duration) (_ *conn, err error) {
 	addr := t.Address(host)
 	if addr == "" {
 		return nil, errNoAddress
 	}
+	endTurn := t.awaitTurn(ctx, host)
+	defer func() { endTurn(err) }()
 	raw, err := t.open(ctx, addr, dialTimeout)
 	if err != nil {
 		return nil, err

@@ -14,11 +14,12 @@ type limits struct {
 	crowdedTicks   int64 // a lane that was given much at once may still be sending it for this long
 	idleTicks      int64 // a connection that carries no messages for this long is closed
 
-	dialTimeout        time.Duration // for connecting, and again for the dialler's handshake
+	dialTimeout        time.Duration // for connecting, and again for the dialler's handshake without TLS
 	patientDialTimeout time.Duration // for the dial that goes on after that; it outlasts a resolver's usual retries
-	acceptTimeout      time.Duration // for the handshake of an accepted connection
+	acceptTimeout      time.Duration // for any other handshake
 	minBackoff         time.Duration
 	maxBackoff         time.Duration
+	redials            int // how many dials may run at once, of the peers whose last handshake has timed out
 
 	noteInterval time.Duration // between two saves of how far the peers have come
 	noteTimeout  time.Duration // a reader waits this long for the save of a new run
@@ -46,7 +47,7 @@ var defaultLimits = limits{
 	minBackoff: 10 * time.Millisecond, maxBackoff: 250 * time.Millisecond,
 	noteInterval: 5 * time.Second, noteTimeout: time.Second,
 	tellInterval: time.Second, noLinesPause: 8 * time.Second, relayPause: 50 * time.Millisecond, relayLinger: 30 * time.Second,
-	handshakes: 512, peers: 4096,
+	handshakes: 512, redials: 8, peers: 4096,
 	queueBytes:  [laneCount]int{controlLane: 8 << 20, dataLane: 32 << 20, bulkLane: 16 << 20},
 	directBytes: 256 << 10,
 }

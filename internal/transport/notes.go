@@ -241,12 +241,28 @@ func (t *Transport) AskForNotes(host backend.HostID) bool {
 // AskForNotesPatiently asks a host whether this store is an old copy, with a dial timeout that outlasts a slow DNS
 // resolver. It reports whether it has seen that host's records of this store. That is false if no operator has
 // confirmed the host's own store, since its real volume, with its real records, may just have failed to mount.
+//
+// A call shares the outcome of one that is under way, unless that one's dial is slow, since its packets may be lost.
 func (t *Transport) AskForNotesPatiently(host backend.HostID) (runs.Answer, bool) {
-	answer, err := t.askForNotes(host, t.limits.patientDialTimeout)
+	shared, err, _ := t.ensurePeer(host).asks.Do("", func() (any, error) { return t.askForNotes(host, t.limits.patientDialTimeout) })
+	answer, _ := shared.(runs.Answer)
 	return answer, err == nil || errors.Is(err, errBehind)
 }
 
-func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) (runs.Answer, error) {
+// AskAside is AskForNotesPatiently for a host that shares no group with this one. It asks over a side connection, so
+// that neither host goes on to watch the other, which would cost each as much as the fleet is large.
+func (t *Transport) AskAside(host backend.HostID) (runs.Answer, bool) {
+	c, err := t.openLine(t.ctx, host, t.limits.patientDialTimeout)
+	if errors.Is(err, errNoLines) {
+		return t.AskForNotesPatiently(host)
+	} else if err != nil {
+		return runs.Answer{}, errors.Is(err, errBehind)
+	}
+	c.close(errIdle)
+	return answerOf(c.hello), !c.hello.Unaccepted
+}
+
+func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) (_ runs.Answer, err error) {
 	p := t.ensurePeer(host)
 	p.mu.Lock()
 	connected, unaccepted, answer := p.readers > 0, p.unaccepted, p.answer
@@ -254,9 +270,12 @@ func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) 
 	if connected && !unaccepted {
 		return answer, nil
 	}
+	endTurn := t.awaitTurn(t.ctx, host)
+	defer func() { endTurn(err) }()
 	addr := p.knownAddress()
+	slow := time.AfterFunc(t.limits.maxBackoff, func() { p.asks.Forget("") })
 	raw, err := t.open(t.ctx, addr, dialTimeout)
-	if err != nil {
+	if slow.Stop(); err != nil {
 		return runs.Answer{}, err
 	}
 	ours := t.helloFor(host, bulkLane) // on the other lanes it could replace a connection that is just being made

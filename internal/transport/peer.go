@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/runs"
@@ -33,6 +35,8 @@ type peer struct {
 	sinceBeat    time.Duration
 	wantedAtBeat bool
 
+	asks singleflight.Group // see AskForNotesPatiently
+
 	// mu guards the remaining fields, including the lanes. It is never held during I/O or a callback. A goroutine for
 	// this peer is started only while mu is held and closed is false, or by another of the transport's goroutines. That
 	// is why Close can wait for them all.
@@ -56,6 +60,8 @@ type peer struct {
 	answer        runs.Answer // of its last handshake
 	lines         []*conn     // those that the peer has opened, oldest first
 	processes     Processes
+	// prompt is nil unless the last handshake with the peer has timed out. It is closed when that no longer holds.
+	prompt chan struct{}
 	// dials, unless nil, is the context of the dials that have begun since the peer's address last changed. endDials
 	// cancels them.
 	dials    context.Context
@@ -153,6 +159,7 @@ func (p *peer) setAddress(addr string) {
 // forgetFailures resets the backoff of all of the peer's connections, so that they can be dialled at once. It is called
 // when the peer has connected, or has a new address.
 func (p *peer) forgetFailures() {
+	p.waiveTurns()
 	for id := range p.lanes {
 		p.lanes[id].failures, p.lanes[id].retryAt = 0, time.Time{}
 	}

@@ -215,7 +215,7 @@ func (l *relayLine) ask(questions []*question) bool {
 		}
 	}
 	c := l.c
-	ctx, cancel := context.WithTimeout(t.ctx, t.limits.acceptTimeout)
+	ctx, cancel := t.withPatience(t.limits.acceptTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { c.close(ctx.Err()) })()
 	ask := wire.LineFrame{Kind: wire.LineAskers}
