@@ -144,11 +144,12 @@ func (c *Client) checksumPatience(needsAll bool) time.Duration {
 func (c *Client) checksumFromLeader(ctx context.Context, lead *Replica, p Placement, needsAll bool) (sums Checksums, err error) {
 	var missed error
 	err = c.insist(ctx, c.patience, func() (err error) {
-		if lead == nil {
-			lead = c.surveyOf(ctx, p.Hosts).leads[p.Group]
-		}
-		if lead == nil {
-			return errors.New(groupName(p.Group) + " has no leader")
+		if lead == nil { // The hosts' whole reports would cost as much as they have groups, for each group.
+			st, err := c.leaderWithin(ctx, c.reportTimeout(), p.Group, p.Hosts)
+			if err != nil {
+				return errors.New(groupName(p.Group) + " has no leader")
+			}
+			lead = new(briefly(&st))
 		}
 		for _, id := range lead.Voters {
 			p = p.with(id)
