@@ -20,6 +20,9 @@ const spareBytes = 96 << 20
 // is not attributed to small replicas.
 const maxHeapPerStoredByte = 8
 
+// unreportedMargin is how much more than the fleet's fullest host any host is taken to have memory for, at the least.
+const unreportedMargin = 256 << 20
+
 // size has the bytes of snapshot and log that a new replica is sent.
 type size struct{ snapshot, log int64 }
 
@@ -40,11 +43,13 @@ type room struct {
 	*survey
 	promised, promisedMemory map[afloat.HostID]int64
 	// stored has the total size of the snapshots and logs of each host's replicas whose state is in memory.
-	stored map[afloat.HostID]int64
+	// mostStored is the largest of those.
+	stored     map[afloat.HostID]int64
+	mostStored int64
 }
 
 func (s *survey) room() room {
-	r := room{s, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}}
+	r := room{s, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}, 0}
 	inMemory := map[string]bool{}
 	for _, report := range s.reports {
 		for _, kind := range report.Memory.Kinds {
@@ -52,9 +57,10 @@ func (s *survey) room() room {
 		}
 	}
 	for _, lead := range s.leads {
-		if inMemory[lead.Kind] {
+		if inMemory[lead.Kind] || len(inMemory) == 0 && !lead.ThinSnapshot {
 			for _, id := range lead.members() {
 				r.stored[id] += lead.unpackedBytes()
+				r.mostStored = max(r.mostStored, r.stored[id])
 			}
 		}
 	}
@@ -92,7 +98,7 @@ func (r room) copied(host afloat.HostID, group afloat.GroupID) int64 {
 // heap is larger than all that it stores, the estimate is scaled up by that ratio.
 func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
 	lead := r.leads[group]
-	if lead == nil || !slices.Contains(r.reports[host].Memory.Kinds, lead.Kind) {
+	if lead == nil || !r.reports[host].keepsInMemory(lead) {
 		return 0
 	}
 	if slices.Contains(lead.members(), host) && r.adrift(host, group) == nil { // an earlier run has put it there
@@ -108,10 +114,35 @@ func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
 	return max(lead.SnapshotBytes, most)
 }
 
+// keepsInMemory reports whether a host would keep a group's state in memory. A host of version 0.0.6 does not say, so
+// the leader's snapshot decides.
+func (r *Report) keepsInMemory(lead *Replica) bool {
+	if r.Memory.MostBytes == 0 {
+		return !lead.ThinSnapshot && lead.Group != DirectoryGroup
+	}
+	return slices.Contains(r.Memory.Kinds, lead.Kind)
+}
+
+// memoryOf returns a host's memory. A host of version 0.0.6 reports none. It is taken to have what the fullest host of
+// the fleet needs now, and a margin.
+func (r room) memoryOf(host afloat.HostID) Memory {
+	if m := r.reports[host].Memory; m.MostBytes > 0 {
+		return m
+	}
+	return Memory{LiveBytes: r.stored[host], MostBytes: r.mostStored + max(r.mostStored/4, unreportedMargin)}
+}
+
+// isTight reports whether a replica of a group would take the last eighth of a host's memory, where the garbage
+// collector has little room and the state none to grow.
+func (r room) isTight(host afloat.HostID, group afloat.GroupID) bool {
+	m, more := r.memoryOf(host), r.needsMemory(host, group)
+	return more > 0 && m.LiveBytes+r.promisedMemory[host]+more > m.MostBytes-m.MostBytes/8
+}
+
 // fits reports whether a host, which must have answered, has the memory and disk for a replica of a group, and for that
 // replica's next snapshot.
 func (r room) fits(host afloat.HostID, group afloat.GroupID) bool {
-	if m, more := r.reports[host].Memory, r.needsMemory(host, group); more > 0 && m.LiveBytes+r.promisedMemory[host]+more > m.MostBytes {
+	if m, more := r.memoryOf(host), r.needsMemory(host, group); more > 0 && m.LiveBytes+r.promisedMemory[host]+more > m.MostBytes {
 		return false
 	}
 	return r.reports[host].holds(r.promised[host] + r.needs(host, group) + r.sizeOf(group).snapshot + spareBytes)
@@ -128,15 +159,18 @@ func (r room) take(host afloat.HostID, group afloat.GroupID) {
 	r.promisedMemory[host] += r.needsMemory(host, group)
 }
 
-// checkRoom refuses a batch if a new member lacks the disk even for the data that it would be sent. This is less strict
-// than fits, which a repair uses to choose hosts, since an estimate must not keep an operator from replacing a host
+// checkRoom refuses a batch if a new member lacks the disk or the memory even for the data that it would be sent. This is
+// less strict than fits, which a repair uses to choose hosts, since an estimate must not keep an operator from replacing a host
 // with one of the same size.
 func (d *driver) checkRoom(ctx context.Context, s *survey, batch []Placement) error {
-	sent := map[afloat.HostID]int64{}
+	sent, states := map[afloat.HostID]int64{}, map[afloat.HostID]int64{}
 	for _, p := range batch {
 		if lead, size := s.leads[p.Group], s.sizeOf(p.Group); lead != nil {
 			for _, id := range except(p.Hosts, slices.Concat(lead.Voters, lead.Learners)...) {
 				sent[id] += size.snapshot + size.log
+				if r := s.reports[id]; r != nil && r.keepsInMemory(lead) {
+					states[id] += lead.SnapshotBytes
+				}
 			}
 		}
 	}
@@ -145,6 +179,9 @@ func (d *driver) checkRoom(ctx context.Context, s *survey, batch []Placement) er
 		if r := now.reports[id]; !r.holds(sent[id]) {
 			return final(fmt.Errorf("host %d cannot take %d MiB more, since %w (%d MiB are free); make room there, or use another host",
 				id, sent[id]>>20, errNoRoom, r.Storage.FreeBytes>>20))
+		} else if m := r.Memory; states[id] > 0 && m.MostBytes > 0 && m.LiveBytes+states[id] > m.limit() {
+			return final(fmt.Errorf("host %d cannot take %d MiB more, since its memory has no room (%d of %d MiB are in use); use another host",
+				id, states[id]>>20, m.LiveBytes>>20, m.limit()>>20))
 		}
 	}
 	return nil

@@ -181,3 +181,62 @@ func TestARepairFitsADeadHostsReplicasIntoTheMemoryOfAnEqualSpare(t *testing.T) 
 		t.Errorf("the plan is: %v", plan)
 	}
 }
+
+// fullCells has two cells of five in five zones, whose hosts hold 32 groups of 100 MiB each. Host 1 is lost, and host 11
+// is a spare in another zone.
+func fullCells(memory Memory) *survey {
+	file := Cluster{Hosts: hostsIn(11, 5), Groups: 64, Replicas: 5}
+	file.Hosts[10].Zone = file.Hosts[1].Zone
+	file.Placement.Groups = slices.Repeat([][]afloat.HostID{{2, 1, 3, 4, 5}, {6, 7, 8, 9, 10}}, 32)
+	file.Placement.Directory = []afloat.HostID{6, 7, 8, 9, 10}
+	s := newSurvey(file.draft().next())
+	for _, h := range file.Hosts[1:] {
+		r := new(Report)
+		if r.ID, r.Accepted, r.Memory, r.Replicas.Total = h.ID, true, memory, 33; h.ID == 11 {
+			r.Memory.LiveBytes = 0
+		}
+		s.add(r)
+	}
+	for _, p := range s.dir.Groups {
+		s.leads[p.Group] = &Replica{Group: p.Group, Kind: "counter", Leader: p.Hosts[0], Voters: p.Hosts, SnapshotBytes: 100 << 20}
+	}
+	s.leads[DirectoryGroup] = &Replica{Group: DirectoryGroup, Leader: 6, Voters: s.dir.Own.Hosts}
+	return s
+}
+
+func replicasGiven(plan Relocation, id afloat.HostID) int {
+	return len(slices.DeleteFunc(slices.Clone(plan.Placements), func(p Placement) bool { return !p.Has(id) }))
+}
+
+// Host 6 is the only other host in the lost one's zone.
+func TestARepairGivesAHostThatReportsNoMemoryLittleMoreThanTheFullestHas(t *testing.T) {
+	plan := fullCells(Memory{}).planRepair([]afloat.HostID{1}, nil)
+	if given := replicasGiven(plan, 6); given > 8 || given == 0 || plan.Copies != 32 {
+		t.Fatalf("host 6 gets %d of them: %v", given, plan)
+	}
+}
+
+func TestARepairUsesASpareInAnotherZoneBeforeTheLastOfAHostsMemory(t *testing.T) {
+	for mostMiB, want := range map[int64]int{4400: 6, 16000: 32} {
+		plan := fullCells(Memory{LiveBytes: 3200 << 20, MostBytes: mostMiB << 20, Kinds: []string{"counter"}}).planRepair([]afloat.HostID{1}, nil)
+		if given := replicasGiven(plan, 6); given != want || replicasGiven(plan, 11) != 32-want {
+			t.Errorf("with %d MiB, host 6 gets %d of them, and the spare %d", mostMiB, given, replicasGiven(plan, 11))
+		}
+	}
+}
+
+func TestAMoveOntoAHostWithoutMemoryIsRefused(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithSpare(t)
+		c := f.newClient(ClientOptions{})
+		amendReplies(c, "/v1/report", func(_ string, r *Report) {
+			r.Memory = Memory{LiveBytes: 1 << 20, MostBytes: 2 << 20, LimitBytes: 4 << 20, Kinds: []string{f.known.Load().Kind}}
+			for i := range r.Led {
+				r.Led[i].SnapshotBytes = 4 << 20
+			}
+		})
+		f.mustFail(c.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil), ErrRefused, "host 4", "memory has no room")
+		f.expectNothingOn(4)
+	})
+}

@@ -122,6 +122,7 @@ const mostWidenedLoad = 3
 // uses only the hosts for which takes is true.
 func (s *survey) widen(groups []Placement, doubts map[afloat.GroupID]string, takes, deaf func(afloat.HostID) bool) error {
 	heirs, z, widened := s.successionAmong(takes, nil), newZoning(s.dir.Hosts), slices.Clone(groups)
+	heirs.optional = true
 	busiest := slices.Max(heirs.load)
 	for i, p := range groups {
 		if !z.isNarrow(p.Hosts) || doubts[p.Group] != "" || s.whole([]Placement{p}) != nil || s.misplaced(p) || slices.ContainsFunc(p.Hosts, deaf) {

@@ -56,6 +56,8 @@ type succession struct {
 	borrowed map[[2]afloat.HostID]bool
 	// share is the number of replicas beyond which a host is chosen only if no other host in its zone fits.
 	share int
+	// optional means that the replicas may as well stay where they are.
+	optional bool
 }
 
 // overloadDivisor sets how many replicas a host may hold before a repair prefers other hosts: the mean, plus
@@ -158,7 +160,7 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 		})
 	}
 	if i < 0 {
-		i = s.next(staying, prefer)
+		i = s.nextWithSlack(staying, prefer)
 	}
 	if i < 0 {
 		return 0, false
@@ -168,4 +170,26 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 	}
 	s.borrowed[[2]afloat.HostID{cell, s.hosts[i].ID}] = true
 	return s.hosts[i].ID, true
+}
+
+// nextWithSlack is like [layout.next], but does not fill the last of the memory of a host that has its share already. A
+// host in another zone, such as an idle spare, comes first, unless the group could then not survive that zone's loss.
+func (s *succession) nextWithSlack(staying Placement, prefer preference) int {
+	isTight := func(id afloat.HostID) bool {
+		return s.room != nil && s.load[s.index[id]] >= s.share && s.room.isTight(id, staying.Group)
+	}
+	best := s.next(staying, prefer)
+	if best < 0 || !isTight(s.hosts[best].ID) {
+		return best
+	}
+	other := s.next(staying, func(id afloat.HostID) int {
+		if tier := prefer(id); tier != unfit && !isTight(id) {
+			return tier
+		}
+		return unfit
+	})
+	if s.optional || other >= 0 && (s.zone[other] == s.zone[best] || 2*(s.crowding(staying)[s.zone[other]]+1) < staying.wanted()) {
+		return other
+	}
+	return best
 }
