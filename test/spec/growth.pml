@@ -11,6 +11,8 @@
  * With ASKS an old disk knows every host, and withholds its vote while two are silent: raft.Unanswered. A host has a note that shows
  * a disk to be old if both were members at an entry that both had, and the old disk lacks.
  *
+ * With EXCUSES, a set of hosts that were dead until they were added, a disk from before then does not count those among the silent.
+ *
  * With FORKS a candidate's log may end in one more entry, which a deposed leader never committed, and which makes a voter a learner.
  * With REMOVES_AT_ONCE that entry removes the voter.
  *
@@ -95,6 +97,9 @@ inline elect() {
 			for (j : 0 .. HOSTS - 1) { knowing = knowing | (has(old, i) && last[j] > last[i] && since[j] <= had[i]) << j }
 #ifdef ERASED
 			knowing = knowing & ~removed;
+#endif
+#ifdef EXCUSES
+			for (j : FIRST .. HOSTS - 1) { knowing = knowing & ~((has(EXCUSES, j) && last[i] <= since[j]) << j) }
 #endif
 			granted = granted & ~((size(knowing) > MAY_BE_SILENT) << i)
 		}
