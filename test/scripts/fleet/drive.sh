@@ -20,7 +20,7 @@ afloat=$BIN/afloat
 log=$RESULTS/rollout.log
 read -ra flags <<<"--limit 200 ${ROLLOUT_FLAGS:-}"
 
-save_directory() { curl -fsS "http://$(jq -r '.hosts[0].admin' "$CLUSTER")/v1/directory" >"$RESULTS/directory.json"; }
+save_directory() { "$(dirname "$0")/admin.py" "$(jq -r '.hosts[0].admin' "$CLUSTER")" /v1/directory >"$RESULTS/directory.json"; }
 
 found() { "$afloat" init --token "$("$afloat" init --dry-run | sed -n 's/^token: //p')" && save_directory; }
 

@@ -24,11 +24,13 @@ signal() {
 
 start() {
 	mkdir -p "$home" "$runtime"
-	local place=(--cluster "$CLUSTER") zone address port
+	local place=(--cluster "$CLUSTER") zone address port certs
 	if [ -n "${SPARE:-}" ]; then
 		read -r zone address port <<<"$SPARE"
-		place=(--join "$(jq -r '[.hosts[:5][].admin] | join(",")' "$CLUSTER")" --cluster-name "$(jq -r .name "$CLUSTER")" --insecure
+		place=(--join "$(jq -r '[.hosts[:5][].admin] | join(",")' "$CLUSTER")" --cluster-name "$(jq -r .name "$CLUSTER")"
 			--zone "$zone" --raft "$address:$port" --client "$address:$((port + 1))" --admin "$address:$((port + 2))")
+		certs=$(jq -r '.certs // empty' "$CLUSTER")
+		[ -z "$certs" ] && place+=(--insecure) || place+=(--certs "$(cd "$(dirname "$CLUSTER")" && realpath "$certs")")
 	fi
 	# shellcheck disable=SC2086 # HOST_FLAGS are words
 	setsid "$BIN/afloat" supervise --release "v1=$BIN/afloat-v1" --release "v2=$BIN/afloat" --state "$home/release" \

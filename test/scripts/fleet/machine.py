@@ -13,6 +13,8 @@ import pathlib
 import sys
 import time
 
+import admin
+
 PERIOD, TICK_MS, KERNEL_THREAD = 2, 1000 // os.sysconf("SC_CLK_TCK"), 0x200000
 PROCESSOR = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 PROGRAMS = ("ours_user", "ours_system", "door", "probes", "others")
@@ -91,9 +93,9 @@ class Programs:
 
 def host(address):
     figures = collections.Counter()
-    with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(http.client.HTTPConnection(address, timeout=1)) as admin:
-        admin.request("GET", "/metrics")
-        for line in admin.getresponse().read().decode().splitlines():
+    with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(admin.connect(address, 1)) as port:
+        port.request("GET", "/metrics")
+        for line in port.getresponse().read().decode().splitlines():
             if metric := METRICS.get(line.split(" ", 1)[0].split("{")[0]):
                 figures[metric[0]] += float(line.rsplit(" ", 1)[1]) * metric[1]
     return figures

@@ -6,11 +6,13 @@
 #   REST_SECONDS         the length of each measurement at rest (60)
 #   DEAD                 the hosts that stay dead, such as 7,13, for the operator's stages (none)
 #   LOST                 those that hold replicas, and do not return from the blackout (none)
+#   PROBES               none leaves out the probes of a machine, as for most hosts of a fleet that shares one (all)
 #   STAGE_SECONDS        how long a stage may take, after which it is ended and fails (1500)
 # Each stage adds when it began and ended, its name and its exit status to RESULTS/stages when it ends, so it may be run in the background.
 # Run the stages in this order, each on the machines that it names, as one-machine.sh does. One that fails can be run again.
-#   hardware ID    each host's, all at once: measures what its machine can do
-#   floor ID       each host's: serves as the floor
+#   certify        the operator's, if the cluster file names certificates: makes them. Copy their folder to every machine.
+#   hardware ID    each host's but the spares', all at once: measures what its machine can do
+#   floor ID       likewise: serves as the floor, which has no TLS
 #   traffic floor  each generator's
 #   measure floor  the operator's
 #   end floor      each generator's
@@ -25,6 +27,7 @@
 #   power-cuts     announces them. Cut the power now, and start those hosts again.
 #   back           waits until all is well. Then the canary and the rest of its zone go back, and forward again.
 #   lost-machine   announces that. Destroy a machine now.
+#   certify ID ADDRESS  the operator's, likewise, for a spare that the cluster file does not list
 #   start ID       that of a spare in its zone, with SPARE set
 #   accept ID      the operator's, with the spare's id
 #   repair ID
@@ -70,26 +73,35 @@ admin() { jq -r ".hosts[$1 - 1].admin // empty" "$CLUSTER"; }
 
 # watch starts the probes of a machine, and of the given host on it.
 watch() {
+	[ "${PROBES:-}" != none ] || return 0
 	helper stalls ./stalls.py ${1:+"$STORES" "$CLUSTER" "$1"}
 	# shellcheck disable=SC2046 # a spare has no address in the cluster file
 	helper machine.tsv ./machine.py "$STORES" $([ $# -eq 0 ] || admin "$1")
 }
 
 profiles() {
-	while sleep 1; do curl -fsS -o "$RESULTS/cpu-$EPOCHSECONDS.pprof" "http://$1/debug/pprof/profile?seconds=20" || true; done
+	while sleep 1; do ./admin.py "$1" '/debug/pprof/profile?seconds=20' >"$RESULTS/cpu.part" && mv "$RESULTS/cpu.part" "$RESULTS/cpu-$((EPOCHSECONDS - 20)).pprof" || true; done
+}
+
+# floor_cluster prints the name of a cluster file for the floor, which has neither spares nor certificates.
+floor_cluster() {
+	jq '(.placement.groups // [] | flatten | max) as $last | .hosts |= .[:$last] | del(.certs) + {insecure: true}' "$CLUSTER" >"$RESULTS/cluster-of-floor"
+	echo "$RESULTS/cluster-of-floor"
 }
 
 case $1 in
+certify) "$BIN/afloat" certs --cluster "$CLUSTER" ${2:+--host "$2" --address "$3"} >"$RESULTS/certs.log" ;;
 hardware) ./hardware.py "$STORES" "$CLUSTER" "$2" | tee "$RESULTS/hardware.json" | grep . ;;
 profile) helper profiles profiles "$(admin "$2")" ;;
 floor)
 	rm -f "$RESULTS/cellfloor.log"
-	helper cellfloor env GODEBUG=asyncpreemptoff=1 "$BIN/cellfloor" -cluster "$CLUSTER" -id "$2" -data "$STORES"
+	helper cellfloor env GODEBUG=asyncpreemptoff=1 "$BIN/cellfloor" -cluster "$(floor_cluster)" -id "$2" -data "$STORES"
 	until [ -s "$RESULTS/cellfloor.log" ] || ((SECONDS > 60)); do sleep 0.2; done
 	watch "$2"
 	grep -q serving "$RESULTS/cellfloor.log" || { echo "$0: the floor does not serve; see cellfloor.log on each host of its cell" >&2 && exit 1; }
 	;;
 traffic)
+	[ "$2" != floor ] || CLUSTER=$(floor_cluster)
 	./load.sh traffic "$2" $((share * ${WRITES_PER_HOST:-250}))
 	watch
 	./load.sh await "$2"

@@ -17,6 +17,8 @@ import sys
 import threading
 import time
 
+from admin import connect
+
 GAP, SLOW, CLOSED_PORT = 0.1, 0.1, 9
 
 
@@ -72,8 +74,8 @@ def watch_host(folder, cluster_file, host_id):
     file = os.open(os.path.join(folder, "probe"), os.O_CREAT | os.O_WRONLY)
     probes = [("disk", lambda: sync(file))]
     if (at := int(host_id) - 1) < len(hosts):  # a spare is not listed
-        admin = http.client.HTTPConnection(hosts[at]["admin"])
-        neighbour = socket.gethostbyname(hosts[at - at % 5 + (at + 1) % 5]["admin"].rsplit(":", 1)[0])
+        admin = connect(hosts[at]["admin"])
+        neighbour = socket.gethostbyname(hosts[min(at - at % 5 + (at + 1) % 5, len(hosts) - 1)]["admin"].rsplit(":", 1)[0])
         probes.append(("process", lambda: ask(admin)))
         probes.append(("network", lambda: socket.create_connection((neighbour, CLOSED_PORT), 5).close(), 2 * GAP))
     for probe in probes:

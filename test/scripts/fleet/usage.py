@@ -12,6 +12,8 @@ import statistics
 import sys
 import time
 
+import admin
+
 METRICS = {
     "process_start_time_seconds": "born",
     "process_cpu_seconds_total": "cpu",
@@ -31,7 +33,7 @@ METRICS = {
 
 def scrape(host):
     """Returns a host's figures, each summed over its labels, or None if it is down."""
-    connection = http.client.HTTPConnection(host["admin"], timeout=2)
+    connection = admin.connect(host["admin"], 2)
     try:
         connection.request("GET", "/metrics")
         lines = connection.getresponse().read().decode().splitlines()
