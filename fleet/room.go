@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // A host that fills up fails its existing groups too, so a replica is placed only where it fits. Sizes are estimates,
@@ -42,6 +43,7 @@ func (r *Replica) unpackedBytes() int64 { return r.SnapshotBytes + r.LogBytes + 
 type room struct {
 	*survey
 	promised, promisedMemory map[afloat.HostID]int64
+	promisedLoad             map[afloat.HostID]int
 	// stored has the total size of the snapshots and logs of each host's replicas whose state is in memory.
 	// mostStored is the largest of those.
 	stored     map[afloat.HostID]int64
@@ -49,7 +51,10 @@ type room struct {
 }
 
 func (s *survey) room() room {
-	r := room{s, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}, 0}
+	r := room{
+		survey: s, promised: map[afloat.HostID]int64{}, promisedMemory: map[afloat.HostID]int64{}, promisedLoad: map[afloat.HostID]int{},
+		stored: map[afloat.HostID]int64{},
+	}
 	inMemory := map[string]bool{}
 	for _, report := range s.reports {
 		for _, kind := range report.Memory.Kinds {
@@ -145,7 +150,20 @@ func (r room) fits(host afloat.HostID, group afloat.GroupID) bool {
 	if m, more := r.memoryOf(host), r.needsMemory(host, group); more > 0 && m.LiveBytes+r.promisedMemory[host]+more > m.MostBytes {
 		return false
 	}
-	return r.reports[host].holds(r.promised[host] + r.needs(host, group) + r.sizeOf(group).snapshot + spareBytes)
+	return r.reports[host].carries(r.promisedLoad[host]+r.leads[group].loadOn(host)) && r.reports[host].holds(r.promised[host]+r.needs(host, group)+r.sizeOf(group).snapshot+spareBytes)
+}
+
+// loadOn returns what a replica of a leader's group would add to a host's [status.Replicas].Load. r may be nil.
+func (r *Replica) loadOn(host afloat.HostID) int {
+	if r == nil || r.Group == DirectoryGroup || slices.Contains(r.members(), host) {
+		return 0
+	}
+	return status.LoadOf(r.Level)
+}
+
+// carries reports whether a host would stay within its limit on replicas with some more load.
+func (r *Report) carries(load int) bool {
+	return load == 0 || r.Replicas.Limit == 0 || r.Replicas.Load+load <= r.Replicas.Limit
 }
 
 // holds reports whether a host has at least bytes of free disk. A host that is not full and reports no figure could not
@@ -157,17 +175,20 @@ func (r *Report) holds(bytes int64) bool {
 func (r room) take(host afloat.HostID, group afloat.GroupID) {
 	r.promised[host] += r.needs(host, group)
 	r.promisedMemory[host] += r.needsMemory(host, group)
+	r.promisedLoad[host] += r.leads[group].loadOn(host)
 }
 
-// checkRoom refuses a batch if a new member lacks the disk or the memory even for the data that it would be sent. This is
+// checkRoom refuses a batch if a new member lacks the disk or the memory even for the data that it would be sent, or
+// would have too many replicas. This is
 // less strict than fits, which a repair uses to choose hosts, since an estimate must not keep an operator from replacing a host
 // with one of the same size.
 func (d *driver) checkRoom(ctx context.Context, s *survey, batch []Placement) error {
-	sent, states := map[afloat.HostID]int64{}, map[afloat.HostID]int64{}
+	sent, states, load := map[afloat.HostID]int64{}, map[afloat.HostID]int64{}, map[afloat.HostID]int{}
 	for _, p := range batch {
 		if lead, size := s.leads[p.Group], s.sizeOf(p.Group); lead != nil {
 			for _, id := range except(p.Hosts, slices.Concat(lead.Voters, lead.Learners)...) {
 				sent[id] += size.snapshot + size.log
+				load[id] += lead.loadOn(id)
 				if r := s.reports[id]; r != nil && r.keepsInMemory(lead) {
 					states[id] += lead.SnapshotBytes
 				}
@@ -182,6 +203,8 @@ func (d *driver) checkRoom(ctx context.Context, s *survey, batch []Placement) er
 		} else if m := r.Memory; states[id] > 0 && m.MostBytes > 0 && m.LiveBytes+states[id] > m.limit() {
 			return final(fmt.Errorf("host %d cannot take %d MiB more, since its memory has no room (%d of %d MiB are in use); use another host",
 				id, states[id]>>20, m.LiveBytes>>20, m.limit()>>20))
+		} else if !r.carries(load[id]) {
+			return final(fmt.Errorf("host %d cannot take more replicas, since it has as many as its Config.MaxReplicas allows; use another host", id))
 		}
 	}
 	return nil

@@ -240,3 +240,25 @@ func TestAMoveOntoAHostWithoutMemoryIsRefused(t *testing.T) {
 		f.expectNothingOn(4)
 	})
 }
+
+func TestARepairGivesAHostNoMoreReplicasThanItsLimit(t *testing.T) {
+	s := lostHostOfFourGroups(1 << 40)
+	s.reports[4].Replicas.Load, s.reports[4].Replicas.Limit = 4, 13
+	if plan := s.planRepair([]afloat.HostID{3}, nil); plan.Copies != 2 {
+		t.Fatalf("the plan is: %v", plan)
+	}
+}
+
+func TestAMoveOntoAHostAtItsLimitOfReplicasIsRefused(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithSpare(t)
+		c := f.newClient(ClientOptions{})
+		if r, err := c.Report(f.ctx, 1); err != nil || r.Replicas.Load < r.Replicas.Total || r.Replicas.Limit != 240_000 {
+			t.Fatalf("host 1 reports %+v, %v", r.Replicas, err)
+		}
+		amendReplies(c, "/v1/report", func(_ string, r *Report) { r.Replicas.Load = r.Replicas.Limit })
+		f.mustFail(c.AddReplica(f.bounded(), 1, 4), ErrRefused, "host 4", "MaxReplicas")
+		f.expectNothingOn(4)
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // A host refuses to bootstrap a group once it holds as many replicas as it can carry. It never refuses a leader's
@@ -14,12 +15,7 @@ import (
 
 // ErrTooManyGroups is documented where package afloat exports it.
 var ErrTooManyGroups = refusal(fmt.Sprintf("it holds as many replicas as Config.MaxReplicas allows, where each one below protocol level %d counts as %d",
-	raft.LevelSleep.Protocol, sleeplessWeight))
-
-// sleeplessWeight is how many replicas one counts as if its feature level does not let it stop its heartbeats when idle
-// (sleep). Such replicas are limited by the processor time of their heartbeats, and by the 65,536 heartbeats per
-// connection that wire format 2 remembers. Replicas that can sleep are limited by memory.
-const sleeplessWeight = 4
+	raft.LevelSleep.Protocol, weight(backend.FirstLevel)))
 
 // Capacity counts the replicas of all of a host's event loops, so that the host can refuse new groups beyond a limit.
 type Capacity struct {
@@ -30,15 +26,13 @@ type Capacity struct {
 }
 
 // weight returns how much a replica at some feature level counts against the host's limit on replicas. The zero level
-// stands for no replica.
+// stands for no replica. Replicas that cannot stop their heartbeats when idle (sleep) are limited by the processor time
+// of those, and by the 65,536 heartbeats per connection that wire format 2 remembers. The others are limited by memory.
 func weight(level backend.Level) int64 {
-	switch {
-	case level == backend.Level{}:
+	if level == (backend.Level{}) {
 		return 0
-	case level.Covers(raft.LevelSleep):
-		return 1
 	}
-	return sleeplessWeight
+	return int64(status.LoadOf(level))
 }
 
 func (c *Capacity) noteLevel(before, after backend.Level) {
@@ -46,6 +40,9 @@ func (c *Capacity) noteLevel(before, after backend.Level) {
 		c.used.Add(weight(after) - weight(before))
 	}
 }
+
+// Used returns the weighted count of the host's replicas.
+func (c *Capacity) Used() int { return int(c.used.Load()) }
 
 func (c *Capacity) hasRoomAt(level backend.Level) bool {
 	return c.Max == 0 || c.used.Load()+weight(level) <= int64(c.Max)
