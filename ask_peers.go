@@ -167,10 +167,12 @@ func (h *Host) askPeersAtStart() {
 	}
 	h.inquiry.earlierBuild = make(chan struct{})
 	h.inquiry.meetEarlierBuild = sync.OnceFunc(func() { close(h.inquiry.earlierBuild) })
+	asksAside := func(HostID) bool { return false }
 	if relays := runs.Relays(h.ID(), peers); relays != nil {
 		keepers := runs.Keepers(h.ID(), peers)
 		isNear := func(peer HostID) bool { return members[peer] || slices.Contains(keepers, peer) }
 		go h.askTheRest(relays, isNear)
+		asksAside = func(peer HostID) bool { return !members[peer] }
 		peers = slices.DeleteFunc(peers, func(peer HostID) bool { return !isNear(peer) })
 	}
 	var patience time.Duration
@@ -181,17 +183,17 @@ func (h *Host) askPeersAtStart() {
 	defer cancel()
 	_ = askEach(ctx, peers, func(peer HostID) { // a host that is down must not keep this one from serving
 		tried := make(chan struct{})
-		go h.keepAsking(peer, sync.OnceFunc(func() { close(tried) }))
+		go h.keepAsking(peer, asksAside(peer), sync.OnceFunc(func() { close(tried) }))
 		<-tried
 	})
 }
 
 // keepAsking asks a host until it has answered, and calls tried after each attempt. No attempt waits for an earlier one, whose packets may have been lost.
-func (h *Host) keepAsking(peer HostID, tried func()) {
+func (h *Host) keepAsking(peer HostID, aside bool, tried func()) {
 	for pause := h.config.ElectionTimeout; h.inquiry.awaits(peer); pause = min(2*pause, longestAskPause) {
 		go func() {
 			defer tried()
-			h.askOnce(peer, h.transport.AskForNotesPatiently)
+			h.askOnce(peer, aside)
 		}()
 		if silent := h.inquiry.silent(); silent.TooMany() { // a group may be waiting, so the pause does not grow
 			pause = min(pause, h.config.ElectionTimeout*time.Duration(1+len(silent)/asksPerTimeout))
@@ -205,7 +207,12 @@ func (h *Host) keepAsking(peer HostID, tried func()) {
 	tried()
 }
 
-func (h *Host) askOnce(peer HostID, ask func(HostID) (runs.Answer, bool)) {
+// askOnce puts the question to a host. aside means that the two are in a large fleet, and share no group.
+func (h *Host) askOnce(peer HostID, aside bool) {
+	ask := h.transport.AskForNotesPatiently
+	if aside {
+		ask = h.transport.AskAside
+	}
 	if h.transport.Address(peer) == "" { // a banned host has no address
 		h.amendInquiry(func(q *runs.Inquiry) { q.Drop(peer) })
 	} else if answer, ok := ask(peer); ok {
@@ -254,7 +261,7 @@ func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
 		switch {
 		case len(left) == 0 || h.inquiry.hasMetEarlierBuild():
 			for _, peer := range left {
-				go h.keepAsking(peer, func() {})
+				go h.keepAsking(peer, true, func() {})
 			}
 			return
 		case idle.Add(1) < relayPatience:
@@ -276,7 +283,7 @@ func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
 		}
 		for i := range asks {
 			asked = left[(next+i)%len(left)]
-			go h.askOnce(asked, h.transport.AskAside)
+			go h.askOnce(asked, true)
 		}
 	}
 }

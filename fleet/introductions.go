@@ -12,8 +12,12 @@ import (
 // periodically sends its own address to another host, as a place to ask for the directory.
 
 // introductionGap is how often a host sends its address to another host, as a place to fetch the fleet directory from.
-// In a fleet of any size, a host gets one such message in that time, on average.
+// In a fleet of any size, a host that holds replicas gets about one such message in that time.
 const introductionGap = 3 * time.Second
+
+// A connection lasts for about keptIntroductions introductions. In a larger fleet, only one in that many goes to any
+// host, and needs a handshake. The others go to the hosts that share this one's groups.
+const keptIntroductions = int(idleTimeout / 2 / introductionGap)
 
 func (a *Agent) keepIntroducing() {
 	for turn := rand.N(1 << 20); sleep(a.ctx, introductionGap) == nil; turn++ {
@@ -21,10 +25,25 @@ func (a *Agent) keepIntroducing() {
 		if dir == nil {
 			continue
 		}
-		if to := dir.Hosts[turn%len(dir.Hosts)]; to.ID != a.self.ID {
+		if to := introducedTo(dir, a.edition.Load().held, turn); to.ID != a.self.ID && to.ID != 0 {
 			_ = a.client.call(a.ctx, to, callTimeout, "/v1/introduction", a.self, nil) // it may be down
 		}
 	}
+}
+
+// introducedTo returns the host to call in some turn, which may be this one, or the zero Host.
+func introducedTo(dir *Directory, held []Placement, turn int) Host {
+	switch {
+	case len(dir.Hosts) <= keptIntroductions:
+		return dir.Hosts[turn%len(dir.Hosts)]
+	case turn%keptIntroductions == 0:
+		return dir.Hosts[turn/keptIntroductions%len(dir.Hosts)]
+	case len(held) == 0:
+		return Host{}
+	}
+	members := held[rand.N(len(held))].Hosts
+	to, _ := dir.Host(members[rand.N(len(members))])
+	return to
 }
 
 // takeIntroduction stores a caller's address for [Agent.sources]. Callers from other clusters have already been

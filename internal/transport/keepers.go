@@ -117,7 +117,7 @@ func (t *Transport) openLine(ctx context.Context, host backend.HostID, dialTimeo
 	}
 	endTurn := t.awaitTurn(ctx, host)
 	defer func() { endTurn(err) }()
-	raw, err := t.open(ctx, addr, dialTimeout)
+	raw, err := t.ensurePeer(host).openToAsk(ctx, addr, dialTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -244,22 +245,38 @@ func (t *Transport) AskForNotes(host backend.HostID) bool {
 //
 // A call shares the outcome of one that is under way, unless that one's dial is slow, since its packets may be lost.
 func (t *Transport) AskForNotesPatiently(host backend.HostID) (runs.Answer, bool) {
-	shared, err, _ := t.ensurePeer(host).asks.Do("", func() (any, error) { return t.askForNotes(host, t.limits.patientDialTimeout) })
+	return t.ensurePeer(host).shareAsk(func() (runs.Answer, error) { return t.askForNotes(host, t.limits.patientDialTimeout) })
+}
+
+// AskAside is AskForNotesPatiently for a host that shares no group with this one. It asks over a side connection, so
+// that neither host goes on to watch the other, which could cost each as much as the fleet is large.
+func (t *Transport) AskAside(host backend.HostID) (runs.Answer, bool) {
+	return t.ensurePeer(host).shareAsk(func() (runs.Answer, error) {
+		c, err := t.openLine(t.ctx, host, t.limits.patientDialTimeout)
+		if errors.Is(err, errNoLines) {
+			return t.askForNotes(host, t.limits.patientDialTimeout)
+		} else if err != nil {
+			return runs.Answer{}, err
+		}
+		if c.close(errIdle); c.hello.Unaccepted {
+			return runs.Answer{}, errUnaccepted
+		}
+		return answerOf(c.hello), nil
+	})
+}
+
+// shareAsk calls ask, or waits for the call that is under way. It reports whether the peer's records were seen.
+func (p *peer) shareAsk(ask func() (runs.Answer, error)) (runs.Answer, bool) {
+	shared, err, _ := p.asks.Do("", func() (any, error) { return ask() })
 	answer, _ := shared.(runs.Answer)
 	return answer, err == nil || errors.Is(err, errBehind)
 }
 
-// AskAside is AskForNotesPatiently for a host that shares no group with this one. It asks over a side connection, so
-// that neither host goes on to watch the other, which would cost each as much as the fleet is large.
-func (t *Transport) AskAside(host backend.HostID) (runs.Answer, bool) {
-	c, err := t.openLine(t.ctx, host, t.limits.patientDialTimeout)
-	if errors.Is(err, errNoLines) {
-		return t.AskForNotesPatiently(host)
-	} else if err != nil {
-		return runs.Answer{}, errors.Is(err, errBehind)
-	}
-	c.close(errIdle)
-	return answerOf(c.hello), !c.hello.Unaccepted
+// openToAsk is [Transport.open] for a connection on which a question may be put. If the dial is slow, later questions
+// do not wait for it.
+func (p *peer) openToAsk(ctx context.Context, addr string, limit time.Duration) (net.Conn, error) {
+	defer time.AfterFunc(p.t.limits.maxBackoff, func() { p.asks.Forget("") }).Stop()
+	return p.t.open(ctx, addr, limit)
 }
 
 func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) (_ runs.Answer, err error) {
@@ -273,9 +290,8 @@ func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) 
 	endTurn := t.awaitTurn(t.ctx, host)
 	defer func() { endTurn(err) }()
 	addr := p.knownAddress()
-	slow := time.AfterFunc(t.limits.maxBackoff, func() { p.asks.Forget("") })
-	raw, err := t.open(t.ctx, addr, dialTimeout)
-	if slow.Stop(); err != nil {
+	raw, err := p.openToAsk(t.ctx, addr, dialTimeout)
+	if err != nil {
 		return runs.Answer{}, err
 	}
 	ours := t.helloFor(host, bulkLane) // on the other lanes it could replace a connection that is just being made

@@ -35,7 +35,7 @@ type peer struct {
 	sinceBeat    time.Duration
 	wantedAtBeat bool
 
-	asks singleflight.Group // see AskForNotesPatiently
+	asks singleflight.Group // see shareAsk
 
 	// mu guards the remaining fields, including the lanes. It is never held during I/O or a callback. A goroutine for
 	// this peer is started only while mu is held and closed is false, or by another of the transport's goroutines. That
