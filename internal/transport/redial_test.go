@@ -119,7 +119,7 @@ func TestHandshakesGetLongerOnlyWhileOthersSucceedSlowly(t *testing.T) {
 			delay.Store(int64(took))
 			return a.AskForNotes(2)
 		}
-		if succeedsIn(3*time.Second) || succeedsIn(3*time.Second) {
+		if succeedsIn(4*time.Second) || succeedsIn(3*time.Second) {
 			t.Error("timeouts have made a handshake longer")
 		}
 		if !succeedsIn(1500*time.Millisecond) || !succeedsIn(8*time.Second) || !a.Congested() {

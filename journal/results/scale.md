@@ -77,11 +77,17 @@ The **floor** is [bench/cellfloor](../../bench/cellfloor), which does the least 
 
 ## To repeat it
 
-The scripts are in [test/scripts/fleet](../../test/scripts/fleet), and need bash, curl, jq and Python 3. This runs every stage on one machine, with ten small hosts, in about two minutes:
+The scripts are in [test/scripts/fleet](../../test/scripts/fleet), and need bash, jq and Python 3. This runs every stage on one machine, with ten small hosts, in about two minutes:
 
 ```sh
 make build && go build -C bench -o ../bin/cellfloor ./cellfloor
 BIN=bin test/scripts/fleet/one-machine.sh /tmp/fleet-run
+```
+
+The rehearsal for the run at full size has certificates, begins on a released program as `BIN/afloat-v1`, and keeps six hosts dead, whose replicas go to six spares. It takes about 24 GB of memory:
+
+```sh
+BIN=bin CERTS=certs FAULTS=power SPARES=6 DEAD=7,33,59,85,111,136 VALUES_MB=1 WRITES_PER_HOST=4 test/scripts/fleet/one-machine.sh /tmp/fleet-run 155
 ```
 
 On real machines, run the stages that `main-job.sh` lists, each on the machines that it names, by whatever means you have. Cutting power is left to those means too. Use a private network.
