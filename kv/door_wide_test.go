@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"strings"
@@ -118,14 +119,18 @@ func TestADoorDoesNotConnectToEveryHostOfAFleetThatIsSlowOrHasNoTopology(t *test
 			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 				var dials atomic.Int64
 				var mended atomic.Bool
-				founded, own := s.topology, s.topology.Hosts[1]
-				s.servers[1].options.Topology = func() *Topology { return map[bool]*Topology{true: &founded}[mended.Load()] }
+				server := newServer(1, s.servers[1].replica, ServerOptions{
+					Topology: func() *Topology { return map[bool]*Topology{true: &s.topology}[mended.Load()] }, Logger: slog.New(slog.DiscardHandler),
+				})
+				server.cluster = s.servers[1].cluster
+				listener := s.network.mustListen(t, "127.0.0.1:0")
+				serve(t, server, listener)
 				hosts := ClientOptions{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
 					if dials.Add(1); slow && !mended.Load() {
 						<-ctx.Done()
 						return nil, ctx.Err()
 					}
-					return s.network.dial(ctx, own)
+					return s.network.dial(ctx, listener.Addr().String())
 				}}
 				for i := range 600 {
 					hosts.Addrs = append(hosts.Addrs, fmt.Sprint("far-", i))
