@@ -177,7 +177,6 @@ func (f *testFleet) newClient(o ClientOptions) *Client {
 	c, err := NewClient(f.file, o)
 	f.must(err)
 	f.t.Cleanup(c.Close)
-	c.hostsCannotFork = true
 	return c
 }
 

@@ -350,6 +350,9 @@ func TestAKindWhoseSnapshotsVaryRollsWithoutAnAlarmIfItSaysSo(t *testing.T) {
 				verify := f.up("v1").write()
 				f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
 				verify()
+				if st := f.awaitHealth(); name == "it has a checksum" && mentions(st.Notices, "could not be compared") {
+					t.Fatalf("the notices are %q", st.Notices)
+				}
 				f.must(f.Commit(f.ctx, Rollout{}))
 			})
 		})
@@ -361,7 +364,8 @@ func TestSnapshotsThatAgreeByChanceRaiseNoAlarm(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := newFleet(t, 3, 3, 3)
-		f.amend = withSalt(func() byte { return byte(rand.N(8) / 7) })
+		rarelySalted := withSalt(func() byte { return byte(rand.N(8) / 7) })
+		f.amend = rarelySalted
 		verify := f.up("v1").write()
 		if err := f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}); err != nil {
 			f.mustFail(err, errUncompared)
@@ -369,6 +373,11 @@ func TestSnapshotsThatAgreeByChanceRaiseNoAlarm(t *testing.T) {
 		f.must(f.Forward(f.ctx, Rollout{NoCompare: true}))
 		verify()
 		f.awaitHealth()
+		f.amend = func(k *afloat.Kind) { rarelySalted(k); k.SnapshotsVary, k.EqualSnapshots = true, false }
+		f.stop(1, 2, 3)
+		f.must(errors.Join(f.start(1, "v2"), f.start(2, "v2"), f.start(3, "v2")))
+		f.awaitHealth()
+		f.must(f.Commit(f.ctx, Rollout{}))
 	})
 }
 

@@ -46,7 +46,7 @@ func TestARolloutGoesBackAndForwardAfterAForcedRecoveryInItsMidst(t *testing.T) 
 				f.must(driver.Back(f.ctx, Rollout{}))
 				f.expectAll("v1", "flat", "any")
 				f.must(driver.Forward(f.ctx, Rollout{}))
-				f.must(driver.Commit(f.ctx, Rollout{}))
+				f.must(commitAnyway(driver, f.ctx, Rollout{}))
 				f.expectCommitted()
 				if after, err := f.count(group); err != nil || after != before || before == 0 {
 					t.Errorf("the counter was %d, and is %d (%v)", before, after, err)

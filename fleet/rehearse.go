@@ -83,7 +83,7 @@ func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, pause
 	if report.Err() != nil {
 		return &report, fmt.Errorf("%w; roll forward to a mended build, or run `afloat rollout back`", err)
 	}
-	if err == nil && !c.hostsCannotFork {
+	if err == nil {
 		err = report.Passed()
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrPaused) {

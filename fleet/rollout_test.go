@@ -123,7 +123,7 @@ func TestADriverKilledAtAnyStepGoesOn(t *testing.T) {
 		kills += f.runKilled((*Client).Back)
 		f.expectAll("v1", "flat", "any")
 		f.must(f.Forward(f.ctx, Rollout{}))
-		kills += f.runKilled((*Client).Commit)
+		kills += f.runKilled(commitAnyway)
 		f.expectCommitted()
 		if kills < 30 || f.restartCount() != 9 {
 			t.Errorf("%d kills and %d restarts, want at least 30, and exactly 9", kills, f.restartCount())
@@ -376,7 +376,7 @@ func TestACommitOutlastsADeadHostAndRetrievesOneThatSlippedBack(t *testing.T) {
 		f.must(f.start(5, "v2"))
 		f.awaitHealth()
 
-		err := f.newClient(ClientOptions{Patience: 2 * time.Second}).Commit(f.ctx, Rollout{OnEvent: func(e Event) {
+		err := commitAnyway(f.newClient(ClientOptions{Patience: 2 * time.Second}), f.ctx, Rollout{OnEvent: func(e Event) {
 			if e.Phase == PhaseCommitted {
 				f.stop(5)
 			}

@@ -181,7 +181,18 @@ func TestARetryThatIsRefusedIsNotCalledNotApplied(t *testing.T) {
 	})
 }
 
+// KeepIDs is an hour, so an id may expire up to 90 minutes ahead.
+func TestAnExpiringIDNeverRunsTwice(t *testing.T) {
+	checkExpiringIDs(t, time.Hour, 91*time.Minute)
+}
+
 func TestAnExpiringIDNeverRunsTwiceThoughKeepIDsIsRaised(t *testing.T) {
+	checkExpiringIDs(t, 24*time.Hour, 25*time.Hour+time.Minute)
+}
+
+// checkExpiringIDs sets KeepIDs after an id's first attempt. An id that expires tooFar ahead must then be refused.
+func checkExpiringIDs(t *testing.T, keepIDs, tooFar time.Duration) {
+	t.Helper()
 	for _, life := range []time.Duration{10 * time.Minute, time.Hour, 89 * time.Minute} {
 		t.Run(life.String(), func(t *testing.T) {
 			forEachSkew(t, func(t *testing.T, d desk, host *frozenHost, client *Client) {
@@ -191,12 +202,12 @@ func TestAnExpiringIDNeverRunsTwiceThoughKeepIDsIsRaised(t *testing.T) {
 					if tooOld := !d.fleet.now.Before(expires); tooOld != errors.Is(err, afloat.ErrTooOld) || !tooOld && got != "a=1 " {
 						t.Fatalf("%v after it expires, the id gives %q, %v", d.fleet.now.Sub(expires), got, err)
 					}
-					d.KeepIDs = 24 * time.Hour
+					d.KeepIDs = keepIDs
 					time.Sleep(5 * time.Minute)
 					d.Advance(5 * time.Minute)
 				}
 				host.thawEverySecond(d)
-				d.want(ExpiringID("early", d.fleet.now.Add(2*d.KeepIDs)), "", afloat.ErrInvalid, countA)
+				d.want(ExpiringID("early", d.fleet.now.Add(tooFar)), "", afloat.ErrInvalid, countA)
 				d.want("2", "a=1 ", nil, scan)
 			})
 		})

@@ -173,6 +173,19 @@ func (d desk) want(id, want string, wantErr error, steps ...Step) {
 
 var countA, scan, refuse = Step{Verb: "count", Name: "a"}, Step{Verb: "scan"}, Step{Verb: "refuse"}
 
+// An id outlives KeepIDs by the longest call, which is half of KeepIDs and at most an hour, and by one attempt.
+func TestAnIDOutlivesKeepIDsOnlyByTheLongestCall(t *testing.T) {
+	for keepIDs, life := range map[time.Duration]time.Duration{time.Minute: 90 * time.Second, time.Hour: 90 * time.Minute, 24 * time.Hour: 25 * time.Hour} {
+		d := newDesk(t)
+		d.KeepIDs = keepIDs
+		d.want("first", "a=1 ", nil, countA, scan)
+		d.Advance(life)
+		d.want("first", "a=1 ", nil, countA, scan)
+		d.Advance(31 * time.Second)
+		d.want("first", "a=2 ", nil, countA, scan)
+	}
+}
+
 func TestAnIDIsRememberedUntilItExpires(t *testing.T) {
 	d := newDesk(t)
 	d.want("first", "a=1 ", nil, countA, scan)
@@ -180,7 +193,7 @@ func TestAnIDIsRememberedUntilItExpires(t *testing.T) {
 	d.Advance(time.Hour)
 	d.want("first", "a=1 ", nil, countA, scan)
 	d.want("first", "", afloat.ErrIDReused, scan)
-	d.Advance(d.longestCall() + attemptLife + time.Second)
+	d.Advance(30*time.Minute + attemptLife + time.Second)
 	d.want("first", "a=3 ", nil, countA, scan)
 	d.want("", "", afloat.ErrInvalid, scan)
 	d.want("large", "", afloat.ErrInvalid, Step{Name: strings.Repeat("x", MaxCallBytes)})

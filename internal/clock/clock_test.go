@@ -164,6 +164,24 @@ func TestAHostWhoseTwoClocksAreWrongAlikeDoesNotTeachOneThatHasRestarted(t *test
 	}
 }
 
+// A wall clock that jumps back cannot be told from a monotonic clock that has raced, so the host then gives no time.
+func TestASoleVoterNeverFollowsAJumpOfItsWallClock(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.stop(1)
+			c.stop(2)
+			c.setWalls(skew, 0)
+			for range 10 {
+				if got, err := c.get(0).timeFor(nil); (err != nil) != (skew < 0) || err == nil && time.Until(got.time).Abs() > timeout {
+					t.Fatalf("with its wall clock %v ahead, its time is %v ahead: %v", skew, time.Until(got.time), err)
+				}
+				time.Sleep(renewal)
+			}
+		})
+	}
+}
+
 func TestOnlyASoleVoterWhoseTwoClocksAgreeDoesWithoutOtherHosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)

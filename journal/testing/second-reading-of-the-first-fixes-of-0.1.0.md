@@ -66,3 +66,19 @@ Another model, which wrote none of these changes, read the later ones, those in 
 | the stage `behind-doors-passwords` | It reads the metrics with TLS and the password. | Yes. No demand changed. This reading did not trace its failure on promise 114 either. |
 | the scripts `clients/6` and `review/10` | They take the redis-py that the tests install. | Yes. Their loads and checks are the same. |
 | `TestAWriteThatSharesAFlushIsLostUnlessItOverwrites`, `TestTwoClocksThatDisagreeGiveNoTime`, `TestAKindThatCannotBeComparedRollsWithoutAnAlarm` | The first is now `TestAWriteWithoutASyncOfItsOwnIsLost`, the second ends in `IfNobodyCarriesIt`, and the third was split. | The first table judges them. They were not read again. |
+
+## Restored
+
+A third model restored the checks that those readings called weaker. Nobody has read these changes a second time.
+
+| check | now |
+|---|---|
+| the stage `readiness` | Every host goes down as soon as `/readyz` allows, as in 0.1.0. The restored store is accepted while the next disk's host is already down, and status need not be healthy for that. |
+| `TestOnlyASoleVoterWhoseTwoClocksAgreeDoesWithoutOtherHosts` | `TestASoleVoterNeverFollowsAJumpOfItsWallClock` has the old fault, in both directions. After a jump ahead it demands the carried time, and after a jump back a refusal. |
+| `TestABacklogOfTimersSortsNoOtherChangesAndEachTimerOnce` | It has both cases: 2,000 timers in memory, and 50,000 with a write-back before each scan. The index may sort each timer once in all, where 20 sorts of everything were allowed. |
+| `TestAResultThatDiffersByChanceStopsNoGroup` | `TestAResultThatDiffersByChanceFailsNoReadOnAnyHost` reads once on each host, within the same 5 s, and checks the value. It needs protocol level 3: below that a replica on probation cannot forward a read, and must not answer it. |
+| `TestAnExpiringIDNeverRunsTwice` | It is back, with a constant `KeepIDs`. In both tests the id that must be refused is a minute beyond the limit. |
+| the bound on an id's expiry | The old bound was the bug. But the test took its new one from the product's own function. `TestAnIDOutlivesKeepIDsOnlyByTheLongestCall` states it in numbers, from both sides, within 31 s, for three values of `KeepIDs`. |
+| the harness of package `fleet` | The switch is gone from the product. The harness's commits meet the refusal, and then add `NoRehearsal` as an operator would. |
+| `TestAKindThatCannotBeComparedRollsWithoutAnAlarm` | Its three successors had lost two demands, and have them again: a kind with a checksum gets no notice, and a kind whose snapshots agree by chance can be committed once it declares that. |
+| `TestTwoClocksThatDisagreeGiveNoTime` | Both successors restart a host, so none had its very fault. `TestTwoClocksThatComeToDisagreeGiveTheTimeThatTheirHostsCarry` does, and demands the right time where that test demanded a refusal. |

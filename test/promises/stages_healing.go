@@ -196,14 +196,15 @@ func readiness(r *run) {
 		r.mark(fmt.Sprintf("all are ready, so host %d goes down, as number %d", h.id, i+1), pReady, pReady)
 		up := r.stopped(i != 2, h)
 		if sleep(3); spoil != nil {
+			// An old or new store has to be accepted before the next disk is lost. This host is down already, so nothing
+			// but /readyz has decided when it went.
+			others := without(hosts, h)
+			r.acceptStores(r.await("the others answer", func(s fleetStatus) bool { return s.all(others, func(h hostStatus) bool { return h.Up }) }, pHeals), others...)
 			spoil(h)
 		}
 		up(h)
 		r.awaitReady(h)
 		r.awaitReady(without(hosts, h)...)
-		if spoil != nil {
-			r.heal() // An old or new store has to be accepted before the next disk is lost.
-		}
 	}
 	r.heal()
 }

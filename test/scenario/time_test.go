@@ -100,6 +100,18 @@ func TestOneWrongClockBesideOneDeadHostStopsNoTimedWrite(t *testing.T) {
 	})
 }
 
+func TestTwoClocksThatComeToDisagreeGiveTheTimeThatTheirHostsCarry(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c := startSkewed(t, 3)
+		c.wantTimeVia(t, 1, 2, 3)
+		c.Stop(3)
+		c.skews[2].Store(int64(time.Hour))
+		c.wantTimeVia(t, 1, 2)
+		time.Sleep(2 * time.Second) // The answers from before the jump lapse.
+		c.wantTimeVia(t, 1, 2)
+	})
+}
+
 func TestAReplicaThatHasJustStartedDoesNotDenyItsGroupsLevel(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		c := startSkewed(t, 0)

@@ -107,26 +107,44 @@ func TestEachCommandFiresTheEarliestTimersThatAreDue(t *testing.T) {
 }
 
 // timerBacklog sets many timers with one deadline.
-type timerBacklog struct{ tally }
+type timerBacklog struct {
+	tally
+	timers int
+}
 
-func (timerBacklog) Command(tx *Tx, name string, _ []byte) ([]byte, bool, error) {
-	for n := 0; name == "set" && n < 2000; n++ {
+func (b timerBacklog) Command(tx *Tx, name string, _ []byte) ([]byte, bool, error) {
+	for n := 0; name == "set" && n < b.timers; n++ {
 		tx.SetTimer("alarm", fmt.Sprint(n), time.Unix(100, 0))
 	}
 	return nil, false, nil
 }
 
-// To sort all the changes in memory costs more than to fire the timers does.
-func TestABacklogOfTimersSortsNoOtherChanges(t *testing.T) {
-	m, _, err := openOn(t, disk.NewSim(1)).Open(1, timerBacklog{}, func(afloat.GroupID, Work) {})
-	ok(t, err)
-	ok(t, m.Apply([]*afloat.Command{{Data: (&Call{Key: "key", ID: "id", Name: "set"}).Command(oneGroup)}}))
-	for m.timers.next != Never {
-		ok(t, m.Apply([]*afloat.Command{{Data: Tick(oneGroup, Horizon{}), Time: time.Unix(100, 0)}}))
-		m.mu.Lock()
-		if m.ordered != nil && m.ordered.Len() > 0 {
-			t.Fatalf("%d changes were sorted", m.ordered.Len())
+// To sort all the changes in memory costs more than to fire the timers does. So does a scan that sorts the timers'
+// own keys again.
+func TestABacklogOfTimersSortsNoOtherChangesAndEachTimerOnce(t *testing.T) {
+	for timers, writesBack := range map[int]bool{2000: false, 50_000: true} { // The few stay in memory.
+		m, _, err := openOn(t, disk.NewSim(1)).Open(1, timerBacklog{timers: timers}, func(afloat.GroupID, Work) {})
+		ok(t, err)
+		ok(t, m.Apply([]*afloat.Command{{Data: (&Call{Key: "key", ID: "id", Name: "set"}).Command(oneGroup)}}))
+		var sorted, others int
+		for scans := 0; m.timers.next != Never; scans++ {
+			if m.mu.Lock(); writesBack {
+				ok(t, m.writeBackNow()) // This drops the sorted changes.
+			}
+			before := m.newTimers
+			m.mu.Unlock()
+			ok(t, m.Apply([]*afloat.Command{{Data: Tick(oneGroup, Horizon{}), Time: time.Unix(100, 0)}}))
+			m.mu.Lock()
+			if sorted += m.newTimers.sortedKeys; m.newTimers.sorted == before.sorted {
+				sorted -= before.sortedKeys
+			}
+			if m.ordered != nil {
+				others += m.ordered.Len()
+			}
+			m.mu.Unlock()
+			if others > 0 || sorted > timers || scans > timers/maxDue {
+				t.Fatalf("by scan %d, %d timers and %d other changes were sorted", scans, sorted, others)
+			}
 		}
-		m.mu.Unlock()
 	}
 }
