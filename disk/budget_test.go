@@ -302,3 +302,31 @@ func TestBulkWorkIsNotPacedWhileTheLogIsIdleUnlessItHasJustDoneHarm(t *testing.T
 		}
 	})
 }
+
+// On a busy core every window has a sync or two that take several times as long as the rest, whatever the disk does.
+func TestASyncThatIsSlowAsAWindowEndsCountsNoMoreThanAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, random := enforced(BudgetOptions{}), rand.New(rand.NewPCG(1, 1))
+		until := time.Now().Add(30 * time.Second)
+		var log sync.WaitGroup
+		log.Go(func() {
+			for n := 0; time.Now().Before(until); n++ {
+				took := time.Duration(500+random.IntN(2000)) * time.Microsecond
+				if n%25 == 0 {
+					took = 8 * time.Millisecond
+				}
+				b.SyncStarted()
+				time.Sleep(took)
+				b.SyncEnded(4 << 10)
+			}
+		})
+		copied := 0
+		for ; time.Now().Before(until); copied++ {
+			b.Spend(mib)
+		}
+		if log.Wait(); copied/30 < 150 {
+			t.Errorf("%d MiB/s", copied/30)
+		}
+		t.Logf("%d MiB/s", copied/30)
+	})
+}
