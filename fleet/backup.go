@@ -36,7 +36,7 @@ type BackupOptions struct {
 	// EncryptTo has the public keys. The backup that is returned must then be opened again, with a private key, before it can be read.
 	EncryptTo archive.Sealer
 	Progress  func(CopyProgress)
-	// OnUneven is called if the groups of a kind with [Cuts] are not of one moment, because a leader is of version 0.1.0.
+	// OnUneven is called if the groups of a kind with [Cuts] are not of one moment, because only a host of version 0.1.0 could lead one.
 	OnUneven func()
 }
 
@@ -110,6 +110,8 @@ type backupRun struct {
 	// of its consistent snapshot across groups, or 0 for a type without [Cuts].
 	survey *survey
 	cuts   map[string]uint64
+	// leadsTaken counts the attempts at one moment that have moved leaderships off hosts of version 0.1.0.
+	leadsTaken int
 	// abandoned has the cuts of failed attempts at one moment. A group that has skipped one waits for its release too.
 	abandoned []map[string]uint64
 	// passed has the groups that passed their kinds' cuts at the backup's moment, with those kinds.

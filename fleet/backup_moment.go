@@ -102,7 +102,7 @@ func (a *Agent) passCuts(ctx context.Context, req *momentRequest) error {
 }
 
 // fixMoment begins the cuts of the kinds that have [Cuts], and has all of their groups pass those at one moment. It does
-// nothing while one of their leaders is of version 0.1.0, which cannot hold writes.
+// nothing if one of those groups can be led only by a host of version 0.1.0, which cannot hold writes.
 func (b *backupRun) fixMoment(ctx context.Context) error {
 	limit := leastHoldLimit
 	return b.insist(ctx, b.patience, func() error {
@@ -142,10 +142,8 @@ func (b *backupRun) tryMoment(ctx context.Context, limit time.Duration) error {
 	if err != nil {
 		return err
 	}
-	for group := range wanted {
-		if lead := b.survey.leads[group]; besideOld && (lead == nil || ready[lead.Leader] == nil) {
-			return nil
-		}
+	if besideOld && !b.takeLeadsFromOld(ctx, wanted, ready) {
+		return nil
 	}
 	req := momentRequest{Hold: rand.Uint64() | 1, Limit: limit}
 	holds, holdErr := b.askEach(ctx, sortedKeys(ready), limit/2, "hold", req)
@@ -181,6 +179,38 @@ func (b *backupRun) tryMoment(ctx context.Context, limit time.Duration) error {
 		}
 	}
 	return nil
+}
+
+// takeLeadsFromOld has each of the groups led by one of the hosts that can hold writes, and reports whether it has. It
+// moves none unless every group has such a voter, and gives up after a few attempts, so that the backup is still taken. The
+// leaderships return by themselves.
+func (b *backupRun) takeLeadsFromOld(ctx context.Context, groups map[afloat.GroupID]string, canHold map[afloat.HostID]*momentRequest) bool {
+	const mostAttempts = 3
+	var leads []*Replica
+	successor := func(lead *Replica) int {
+		untried := b.survey.onProbationIn(lead.Group, lead.Voters)
+		return slices.IndexFunc(lead.Voters, func(id afloat.HostID) bool { return canHold[id] != nil && !slices.Contains(untried, id) })
+	}
+	for group := range groups {
+		switch lead := b.survey.leads[group]; {
+		case lead != nil && canHold[lead.Leader] != nil:
+		case lead == nil || successor(lead) < 0:
+			return false
+		default:
+			leads = append(leads, lead)
+		}
+	}
+	if len(leads) == 0 {
+		return true
+	} else if b.leadsTaken++; b.leadsTaken > mostAttempts {
+		return false
+	}
+	errs := make([]error, len(leads))
+	fanOut(len(leads), func(i int) {
+		lead := leads[i]
+		errs[i] = b.order(ctx, lead.Leader, "group/transfer", order{Group: lead.Group, To: lead.Voters[successor(lead)]})
+	})
+	return errors.Join(errs...) == nil
 }
 
 // groupsWithCuts returns the groups of the given kinds, each with its kind. It first has any that lacks a leader elect

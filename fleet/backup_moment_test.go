@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -96,6 +97,36 @@ func TestABackupWithCutsIsOneMomentForAClientThatWritesToGroupsInTurn(t *testing
 			}
 			if sum < before {
 				t.Fatalf("the backup has %d writes, and %d were acknowledged before it", sum, before)
+			}
+		}
+	})
+}
+
+// oldHosts makes some hosts answer like those of version 0.1.0, which cannot hold writes.
+type oldHosts struct {
+	http.RoundTripper
+	ids []string
+}
+
+func (o oldHosts) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(r.URL.Path, "/hold") && slices.Contains(o.ids, r.Header.Get(hostHeader)) {
+		r = r.Clone(r.Context())
+		r.URL.Path = "/v1/of-a-later-version"
+	}
+	return o.RoundTripper.RoundTrip(r)
+}
+
+func TestABackupIsOneMomentBesideOldHostsIfEachGroupHasANewVoter(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		live := startFleetWithCuts(t, 6)
+		live.awaitHealth()
+		for _, old := range [][]string{{"1", "2"}, {"1", "2", "3"}} {
+			client, uneven := live.newClient(ClientOptions{}), false
+			client.http.Transport = oldHosts{client.http.Transport, old}
+			_, err := client.BackupFleetWith(live.ctx, t.TempDir(), BackupOptions{OnUneven: func() { uneven = true }})
+			if live.must(err); uneven != (len(old) == 3) {
+				t.Errorf("beside the old hosts %v, the backup is uneven: %v", old, uneven)
 			}
 		}
 	})

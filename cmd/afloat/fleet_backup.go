@@ -48,7 +48,7 @@ changes or deletes an earlier backup. ` + "`afloat restore`" + ` brings the flee
 			return err
 		}
 		o := fleet.BackupOptions{Traffic: *traffic, EncryptTo: encryptTo, Progress: op.printCopying("saved"), OnUneven: func() {
-			cmd.PrintErrln("This backup is not of one moment, since a host of version 0.1.0 leads some group. No message between groups is lost or doubled, " +
+			cmd.PrintErrln("This backup is not of one moment, since a host of version 0.1.0 leads some group, and no later one could take over. No message between groups is lost or doubled, " +
 				"but it may have a client's later write without its earlier one. An archive's cuts are of one moment.")
 		}}
 		saved, err := op.BackupFleetWith(ctx, *to, o)

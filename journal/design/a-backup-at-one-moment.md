@@ -20,4 +20,4 @@ Three hosts of the payments with 1,024 groups shared four cores of a busy machin
 
 A failed attempt is followed by a rest of four times its hold. Otherwise one group that hangs in `Begin` would keep all writes waiting for as long as the backup insists.
 
-A host of 0.1.0 cannot hold, so if one leads a group, the backup is taken as before, and says so. Failing would leave a fleet without backups before and during its upgrade.
+A host of 0.1.0 cannot hold, so the backup [moves its leaderships](../bugs/fleet/losses-11-a-backup-beside-old-leaders.md) to later hosts. If some group has none, the backup is taken as before, and says so. Failing would leave a fleet without backups before and during its upgrade.

@@ -5,7 +5,7 @@ from old_release import *
 GROUPS, new = 32, go_build("./examples/payments", "payments")
 f = Bank("live", 0, groups=GROUPS, program=os.environ.get("OLD_PAYMENTS") or build_old("./examples/payments", "payments-old")).found()
 f.program = new
-for h in (1, 2, 3) if CONTROL else (1, 2):
+for h in (1, 2, 3) if CONTROL else () if sys.argv[1:] == ["all-old"] else (1, 2):
     f.stop(h, sig=signal.SIGTERM)
     f.start(h).healthy()
 name_in = lambda group, prefix: next(n for n in ("%s%d" % (prefix, i) for i in range(9999)) if slot(n) * GROUPS // 16384 + 1 == group)
