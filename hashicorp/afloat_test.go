@@ -313,6 +313,20 @@ func TestWithAnAnchorABareMajorityServesAfterPlannedReboots(t *testing.T) {
 	c.agreeOn("first")
 }
 
+func TestWithAnAnchorAnImportThatIsLeftSetDoesNotBringTheOldStateBack(t *testing.T) {
+	old, anchor := newCluster(t, either.Bolt), afloattest.RuntimeDir(t)
+	old.kill(old.found("a"))
+	c := old.successor()
+	imports := c.adjust
+	c.adjust = func(s *server, parts *either.Server) { imports(s, parts); parts.Options.Host.AnchorDir = anchor }
+	s := c.start("a")
+	c.write("x")
+	c.kill(s)
+	c.must(os.RemoveAll(c.folder("a")))
+	c.start("a")
+	c.logs("its anchor shows that it has been in a cluster")
+}
+
 func TestANewLeaderWritesNothingBehindTheProgramsFirstCommand(t *testing.T) {
 	c := onAfloat(t)
 	c.found("a", "b", "c")

@@ -502,6 +502,9 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [losses-6: the archiver built on an object that had changed](bugs/fleet/losses-6-a-changed-object-went-unnoticed.md)
 - [losses-7: while the directory had no quorum, no group's log was archived](bugs/fleet/losses-7-no-log-was-copied-without-the-directory.md)
 - [losses-9: a fleet that was restored from its hosts' backups forgot a missing group](bugs/fleet/losses-9-a-restored-fleet-forgot-its-own-groups.md)
+- [losses-10: a store beneath a volume that had failed to mount was accepted, or founded a cluster](bugs/core/losses-10-stores-beneath-a-missing-volume.md)
+- [losses-11: amid the upgrade from 0.1.0, a backup of the kit was not one moment](bugs/fleet/losses-11-a-backup-beside-old-leaders.md)
+- [losses-12: a standby found a rotten file only at its promotion](bugs/fleet/losses-12-a-standby-never-read-its-folder.md)
 - [fleet-archive-19: a fenced fleet acknowledged writes](bugs/fleet/fleet-archive-19-a-fenced-host-elected-an-unfenced-one.md)
 - [fleet-archive-20: a fence of 0.1.0 stopped a live fleet](bugs/fleet/fleet-archive-20-an-old-fence-stopped-a-live-fleet.md)
 - [fleet-trust-1: hosts that had passed went back on probation](bugs/fleet/fleet-trust-1-passed-hosts-went-back-on-probation.md)

@@ -204,6 +204,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [Its speed beside 4e5f285d](results/take-up.md), and [the runs of earlier code](results/README.md).
 - [A salvage cannot keep an entry once the evidence of its history is gone](limits/impossible-salvage-without-evidence.md), and [the checks that changed with the store's syncs](testing/changed-checks-sync.md).
 - [The kit's idempotency keys age by real time](design/ids-age-by-real-time.md).
+- [The lost writes that are left](limits/the-lost-writes-that-are-left.md), read once more, and [why no cut is of one instant without a quorum](limits/impossible-a-cut-without-a-quorum.md). Also [why scripts with an S3 server failed together](testing/scripts-that-shared-their-s3-servers.md).
 - [A founding that nobody heard](limits/impossible-a-founding-that-nobody-heard.md), [its changed check](testing/changed-checks-founding-notes.md), and [order across a resend](limits/impossible-order-across-a-resend.md).
 - [Links that were not lately tried](design/untried-links.md) are unknown to status.
 - [No clock chooses between two recoveries](design/rival-recoveries.md), or orders the moves after one.

@@ -141,7 +141,7 @@ func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	if p.local.Cut != nil && p.number == 0 && p.hostsHaveBegun(ctx) {
 		p.number = p.local.Cut.Number
 	}
-	forgetIfDamaged(p.cmd, p.local)
+	tellOfDamage(p.cmd, p.local.ForgetIfDamaged())
 	if p.noFence && p.local.Cut == nil {
 		return nil, errors.New("the standby's folder has no whole cut, so a promotion needs the archive")
 	}

@@ -19,6 +19,9 @@ import (
 // standbyPoll is how often a standby looks for the archive's next restore point.
 const standbyPoll = 500 * time.Millisecond
 
+// standbyScrub is the time in which a standby reads its whole folder once.
+const standbyScrub = time.Hour
+
 func standbyDirFlag(cmd *cobra.Command) *string {
 	dir := cmd.Flags().String("dir", "", "the standby's `folder`, which holds all data in the clear")
 	require(cmd, "dir")
@@ -104,9 +107,12 @@ func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, timeline.ErrDamaged) || err != nil && local.Cut != nil {
 		return fmt.Errorf("%w: %w", errNotYet, err)
 	} else if err == nil && s.printed.IsZero() {
-		forgetIfDamaged(s.cmd, local)
+		tellOfDamage(s.cmd, local.ForgetIfDamaged())
 	}
-	for ; err == nil; cut, err = s.next(ctx, cut) {
+	for scrubbed := time.Now(); err == nil; cut, err = s.next(ctx, cut) {
+		share := float64(time.Since(scrubbed)) / float64(standbyScrub)
+		scrubbed = time.Now()
+		tellOfDamage(s.cmd, local.Scrub(share))
 		if err := local.Update(ctx, s.store, s.opener, cut); err != nil {
 			return err
 		}
@@ -143,8 +149,8 @@ func (s *standby) tryProgram(ctx context.Context, local *timeline.Copy) error {
 	return err
 }
 
-func forgetIfDamaged(cmd *cobra.Command, local *timeline.Copy) {
-	if err := local.ForgetIfDamaged(); err != nil {
+func tellOfDamage(cmd *cobra.Command, err error) {
+	if err != nil {
 		cmd.PrintErrln("The standby's folder is damaged, and is kept until the archive has replaced it:", err)
 	}
 }

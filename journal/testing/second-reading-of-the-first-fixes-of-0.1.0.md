@@ -82,3 +82,5 @@ A third model restored the checks that those readings called weaker. Nobody has 
 | the harness of package `fleet` | The switch is gone from the product. The harness's commits meet the refusal, and then add `NoRehearsal` as an operator would. |
 | `TestAKindThatCannotBeComparedRollsWithoutAnAlarm` | Its three successors had lost two demands, and have them again: a kind with a checksum gets no notice, and a kind whose snapshots agree by chance can be committed once it declares that. |
 | `TestTwoClocksThatDisagreeGiveNoTime` | Both successors restart a host, so none had its very fault. `TestTwoClocksThatComeToDisagreeGiveTheTimeThatTheirHostsCarry` does, and demands the right time where that test demanded a refusal. |
+
+A third model compared two of the removed tests with their successors. `TestAWriteWithoutASyncOfItsOwnIsLost` is as strict: the old test was only a control, for a flag that is gone, and the main test has all of its cases and two more. The other had lost its timing, so `TestHostsThatRestartOnTheBaselineDuringARestoreFoundNoGroup` is back beside its successor. Its reader now tries every host, since one that refuses its store has no port.

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"os"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +49,9 @@ type Copy struct {
 	sizes         map[string]int64
 	bufferedBytes int
 	unsynced      map[string]bool
+	// unscrubbed has the groups that this pass of Scrub has yet to read, and scrubCredit is how many are due.
+	unscrubbed  []afloat.GroupID
+	scrubCredit float64
 }
 
 // Files describes one group in a [Copy]. Different builds exchange it, so no field may change its meaning.
@@ -67,10 +72,30 @@ type Files struct {
 // ForgetIfDamaged reads all of the copy. If a file cannot be read or has changed, it
 // returns the cause and sets Cut to nil. It deletes nothing, since the archive may be lost too: the files stay until
 // [Copy.Update] has replaced them.
-func (c *Copy) ForgetIfDamaged() error {
+func (c *Copy) ForgetIfDamaged() error { return c.forgetIfDamaged(slices.Collect(maps.Keys(c.Groups))) }
+
+// Scrub is [Copy.ForgetIfDamaged] for the next groups in turn. share is the part of all groups that has become due since
+// the last call. A standby calls it while its archive can still replace what has rotted.
+func (c *Copy) Scrub(share float64) error {
+	c.scrubCredit += min(share, 1) * float64(len(c.Groups))
+	var due []afloat.GroupID
+	for ; c.scrubCredit >= 1 && len(c.Groups) > 0; c.scrubCredit-- {
+		if len(c.unscrubbed) == 0 {
+			c.unscrubbed = slices.Collect(maps.Keys(c.Groups))
+		}
+		due, c.unscrubbed = append(due, c.unscrubbed[0]), c.unscrubbed[1:]
+	}
+	return c.forgetIfDamaged(due)
+}
+
+func (c *Copy) forgetIfDamaged(groups []afloat.GroupID) error {
 	var all errgroup.Group
 	all.SetLimit(runtime.GOMAXPROCS(0))
-	for _, f := range c.Groups {
+	for _, group := range groups {
+		f := c.Groups[group]
+		if f == nil { // It was dissolved.
+			continue
+		}
 		all.Go(func() error {
 			whole := c.withPaths(f)
 			state, err := os.Open(whole.State)

@@ -52,6 +52,21 @@ func TestACopyIsReplacedOnlyByALaterCutOfItsClusterEvenIfItIsDamaged(t *testing.
 	check(t, w.restore(dir, nil, w.last.Number))
 }
 
+func TestAFileThatRotsInAnOpenCopyIsReplacedWithinOnePassOfItsScrub(t *testing.T) {
+	w, dir := newWriter(t), t.TempDir()
+	local, err := OpenCopy(dir)
+	check(t, err)
+	defer local.Close()
+	check(t, local.Update(t.Context(), w.store, nil, w.cut(true)))
+	check(t, local.Scrub(1))
+	check(t, os.WriteFile(local.path(local.Groups[1].State), []byte("rotten"), 0o600))
+	if early, due := local.Scrub(0.5), local.Scrub(0.5); early != nil || due == nil {
+		t.Fatalf("half a pass gives %v, and the other half %v", early, due)
+	}
+	check(t, local.Update(t.Context(), w.store, nil, w.cut(false)))
+	check(t, local.ForgetIfDamaged())
+}
+
 func TestNoWrongByteInACopysListLosesItsData(t *testing.T) {
 	w, dir := newWriter(t), t.TempDir()
 	cut := w.cut(true)
