@@ -144,7 +144,9 @@ func (s *survey) probationProblems() []string {
 // fewer than it has now. It counts on a new host that can be its own canary, since a move waits for that: see
 // [driver.awaitTrusted].
 func (s *survey) checkTrustedAfterMoves(wanted []Placement) error {
-	return s.checkTrusted(wanted, func(r *Report) bool { return r.Trust != nil && !r.Trust.Caught && !r.Trust.Suspected && !s.dir.triesOut(r) })
+	return s.checkTrusted(wanted, func(r *Report) bool {
+		return r.Trust != nil && !r.Trust.Caught && !r.Trust.Suspected && !s.dir.triesOut(r)
+	})
 }
 
 // checkTrustedNow is checkTrustedAfterMoves without counting on any host to pass. It also suits new groups, in which no
