@@ -224,6 +224,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [What is left of a rollout's p99](design/a-rollouts-tail.md), and a slow mirror that never switched.
 - [One sync for a write: a copy of the batch beside the log](design/one-sync.md).
 - [One thread, and one flush, for a batch and its copy](design/one-thread-for-a-batch.md), with where the time of one write goes.
+- [The core at rest](design/the-core-at-rest.md): a host batches steadily while it waits for its processor, and what the second flush costs.
 - [One flush after the switch](design/one-flush-after-the-switch.md): built, measured beside its bound, and not merged.
 - [A large host's snapshots are read once](design/one-reading-of-a-large-host.md).
 - [A wave does not wait for its slowest tenth](design/stragglers.md).

@@ -43,8 +43,10 @@ func (m *machine) run(length time.Duration) (batched float64, committed int) {
 		} else if m.random.IntN(int(4*ms/step)) == 0 {
 			m.waiting++
 		}
-		for released := releases(b, Waiting{Writes: m.waiting}); released && m.waiting > 0; m.waiting-- {
-			m.inFlight = append(m.inFlight, b.now)
+		if releases(b, Waiting{Writes: m.waiting}) {
+			for ; m.waiting > 0; m.waiting-- {
+				m.inFlight = append(m.inFlight, b.now)
+			}
 		}
 		if b.Worked(time.Duration(m.busy * float64(step))); b.Period() > 0 {
 			steps++

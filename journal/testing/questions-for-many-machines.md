@@ -95,3 +95,5 @@ The hosts change their rule together every 16 s, so that all rules meet the same
 |---|---|---|---|---|
 | the rules, and what each host measures under them | 10 hosts of one core, a generator of two, an operator of one | 13 | 20 | 4.5 |
 | the chosen rule and the cuts, beside 0.1.0 and the floor | the same | 13 | 20 | 4.5 |
+
+[It is better](../design/the-core-at-rest.md), and the time that threads wait for a processor shows when. The two runs took 25 and 18 minutes, and 9.8 core-hours. The second had a generator of four cores, since the first one's was starved at times.
