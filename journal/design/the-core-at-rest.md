@@ -102,10 +102,10 @@ See [its cost](../bugs/storage/storage-100-two-trades-for-speed.md).
 | growing stacks, which has gone | 0.5 |
 | the rest, and interrupts | 1.9 |
 
-The floor does the first, third, fourth and seventh in 7%, with one file, and has no state machine on its followers. Half of our time is in Go code, where no function has over a hundredth of the samples. Every wake-up finds the caches cold.
+The floor does the first, third, fourth and seventh in 7%, with one file, and has no state machine on its followers. Half of our time is in Go code, where no function has much over a hundredth of the samples. Every wake-up finds the caches cold.
 We now send fewer packets than the floor does. What is left would need one thread that polls, steps, syncs and applies, so a slow disk or state machine would stop a host's heartbeats.
 
-**Twice the floor's p99.** Both tails are those of the two or three machines that lose 7 to 18% of their time, and a write needs its leader's machine twice. The ratio moves between 1.2 and 2.2 with the floor's own luck.
+**Twice the floor's p99.** Three machines of the second cluster lost 7 to 18% of their time, and probably set both tails. That was not traced. The ratio moves between 1.2 and 2.2 with the floor's own luck.
 
 ## Wrong guesses
 
