@@ -1,13 +1,17 @@
 package fleet
 
 import (
+	"context"
+	"net/http"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-func TestAHostTakesItsSnapshotsBeforeItsRestartAndAWaveAhead(t *testing.T) {
+func TestAHostTakesItsSnapshotsBeforeItsRestartAndDuringTheCanarysTurn(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		const group = 1
@@ -29,22 +33,85 @@ func TestAHostTakesItsSnapshotsBeforeItsRestartAndAWaveAhead(t *testing.T) {
 		f.slow.Lock() // so the first host stays in its migration
 		first, thaw := f.freezeAt(PhaseDraining, false)
 		second, third := first%3+1, (first+1)%3+1
-		for _, id := range []afloat.HostID{first, third} {
-			if taken := status(id).Snapshot >= written; taken != (id == first) {
-				t.Errorf("as host %d is drained, host %d is at %+v", first, id, status(id))
-			}
+		if status(first).Snapshot < written {
+			t.Errorf("as host %d is drained, it is at %+v", first, status(first))
 		}
 		if st := status(first); st.First > written {
 			t.Errorf("the log begins at %d, so what was kept for followers has been dropped", st.First)
 		}
 		ended := make(chan error, 1)
 		go func() { ended <- thaw() }()
-		f.awaitStatus("the next host has its snapshot", func(Status) bool { return status(second).Snapshot >= written && f.restartCount() > 0 })
-		if f.restartCount() != 1 || status(third).Snapshot >= written {
-			t.Errorf("%d restarts, and the last host is at %+v; want one, and no snapshot", f.restartCount(), status(third))
+		f.awaitStatus("the other hosts have their snapshots", func(Status) bool {
+			return min(status(second).Snapshot, status(third).Snapshot) >= written && f.restartCount() > 0
+		})
+		if f.restartCount() != 1 {
+			t.Errorf("%d restarts, want one", f.restartCount())
 		}
 		f.slow.Unlock()
 		f.must(<-ended)
 		f.expectAll("v2", "pebble", "flat")
 	})
+}
+
+func TestHostsTakeTheirSnapshotsBesideTheCanaryAndAMinorityAtATime(t *testing.T) {
+	t.Parallel()
+	runTimed(t, func(t *testing.T) {
+		f := startFleet(t, 5, 1, 5, "v1")
+		var mu sync.Mutex
+		taking, taken, allTaken := map[afloat.HostID]bool{}, map[afloat.HostID]bool{}, make(chan struct{})
+		c := f.clientHeldAt("snapshot", func(ctx context.Context, id afloat.HostID) error {
+			mu.Lock()
+			if taken[id] {
+				mu.Unlock()
+				return nil
+			}
+			if taking[id] = true; len(taking) > 2 {
+				t.Errorf("hosts %v take snapshots at once", sortedKeys(taking))
+			}
+			mu.Unlock()
+			err := sleep(ctx, time.Second)
+			mu.Lock()
+			defer mu.Unlock()
+			if delete(taking, id); !taken[id] && len(taken) == 4 {
+				close(allTaken)
+			}
+			taken[id] = true
+			return err
+		})
+		c.http.Transport = brokenPathTransport{func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
+			if r.URL.Path == "/v1/drain" {
+				if err := awaitClosed(r.Context(), allTaken); err != nil {
+					return nil, err
+				}
+			}
+			return next.RoundTrip(r)
+		}, c.http.Transport}
+		f.must(c.Forward(f.ctx, Rollout{}))
+		f.expectAll("v2", "pebble", "flat")
+	})
+}
+
+func TestTheCanaryIsReplacedByAHostThatHasItsSnapshotsWellBeforeIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		takes, soak time.Duration
+		want        afloat.HostID
+	}{
+		"about as quick": {takes: time.Second + canaryGrace/2, want: 1},
+		"slow":           {takes: 8 * time.Second, want: 7},
+		"with a soak":    {takes: 8 * time.Second, soak: time.Millisecond, want: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runTimed(t, func(t *testing.T) {
+				f, log := startCellsOfThree(t, 1+leastCandidates), turnLog{t: t}
+				takes := map[afloat.HostID]time.Duration{1: c.takes, 4: 2 * time.Second, 7: time.Second, 10: 2 * time.Second, 13: 2 * time.Second}
+				driver := f.clientHeldAt("snapshot", func(ctx context.Context, id afloat.HostID) error { return sleep(ctx, takes[id]) })
+				if f.must(driver.Forward(f.ctx, Rollout{Soak: c.soak, OnEvent: log.note})); log.done[0] != c.want {
+					t.Errorf("the hosts were done in the order %v", log.done)
+				}
+				f.expectAll("v2", "pebble", "flat")
+			})
+		})
+	}
 }

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -37,47 +39,92 @@ const (
 	leastSyncs, leastCandidates   = 1000, 4
 )
 
-// withQuickCanary replaces a slow canary, which would delay the whole fleet, by the fastest host of a wave that shares
-// no group with it. The slow host joins that wave. It may be unhealthy, and so keep any of its peers from being
-// stopped, so that wave is moved ahead of all but the waves of other unhealthy hosts. A host on which the goal's
-// release has already failed stays the canary.
-func (s *survey) withQuickCanary(waves [][]afloat.HostID, goal Goal) [][]afloat.HostID {
-	slow, syncs := waves[0][0], s.meanSyncs()
-	if _, judged := syncs[slow]; !judged || s.reports[slow].fellBack(goal) {
-		return waves
+// canaryChoice has the hosts that could replace a plan's canary. They are healthy and not known to be slow, and are all in one wave,
+// which shares no group with the canary.
+type canaryChoice struct {
+	hosts []afloat.HostID
+	// wave is the index of their wave, and sound that of the first wave after the canary's that has no unhealthy hosts.
+	wave, sound int
+}
+
+// swap makes one of the hosts the canary. The former canary joins that host's wave. It may be unhealthy, and so keep
+// any of its peers from being stopped, so that wave is moved ahead of all but the waves of other unhealthy hosts.
+func (c canaryChoice) swap(waves [][]afloat.HostID, canary afloat.HostID) [][]afloat.HostID {
+	home := slices.Concat(waves[0], except(waves[c.wave], canary))
+	return slices.Concat([][]afloat.HostID{{canary}}, waves[1:c.sound], [][]afloat.HostID{home}, waves[c.sound:c.wave], waves[c.wave+1:])
+}
+
+// slowSync returns the mean sync time above which a host counts as slow.
+func slowSync(syncs map[afloat.HostID]time.Duration) time.Duration {
+	if len(syncs) == 0 {
+		return forever
 	}
 	means := slices.Sorted(maps.Values(syncs))
-	limit := slowSyncFactor*means[len(means)/2] + slowSyncSlack
-	if syncs[slow] <= limit {
+	return slowSyncFactor*means[len(means)/2] + slowSyncSlack
+}
+
+// withQuickCanary replaces a slow canary, which would delay the whole fleet, by the fastest host that can replace it.
+func (s *survey) withQuickCanary(waves [][]afloat.HostID, goal Goal) [][]afloat.HostID {
+	syncs, choice := s.meanSyncs(), s.otherCanaries(waves, goal)
+	judged := slices.DeleteFunc(choice.hosts, func(id afloat.HostID) bool { return syncs[id] == 0 })
+	if len(judged) == 0 || syncs[waves[0][0]] <= slowSync(syncs) {
 		return waves
+	}
+	return choice.swap(waves, slices.MinFunc(judged, func(a, b afloat.HostID) int { return cmp.Compare(syncs[a], syncs[b]) }))
+}
+
+// otherCanaries returns the hosts that could replace the canary. There are none if the goal's release has already failed
+// on the canary, or if that is on probation.
+func (s *survey) otherCanaries(waves [][]afloat.HostID, goal Goal) canaryChoice {
+	canary, syncs := waves[0][0], s.meanSyncs()
+	if own := s.reports[canary]; own == nil || own.fellBack(goal) || own.OnProbation {
+		return canaryChoice{}
 	}
 	ailing, hindered, peers, holders := map[afloat.HostID]bool{}, map[afloat.HostID]bool{}, map[afloat.HostID]bool{}, cellsOf(s.dir.Groups)
 	for id, mendable := range s.ailing {
 		ailing[id.host] = ailing[id.host] || mendable
 	}
 	for _, p := range s.guarded() {
-		if p.Has(slow) {
+		if p.Has(canary) {
 			mark(peers, p.Hosts)
 		}
 		if slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return ailing[id] || s.reports[id] == nil }) {
 			mark(hindered, p.Hosts)
 		}
 	}
-	rest := waves[1:]
-	sound := slices.IndexFunc(rest, func(wave []afloat.HostID) bool { return !ailing[wave[0]] && !s.reports[wave[0]].fellBack(goal) })
-	for i := sound; i >= 0 && i < len(rest); i++ {
-		candidates := slices.DeleteFunc(slices.Clone(rest[i]), func(id afloat.HostID) bool {
-			mean, judged := syncs[id]
-			return !judged || mean > limit || hindered[id] || holders[id] == 0
-		})
-		if len(rest[i]) < leastCandidates || len(candidates) == 0 || slices.ContainsFunc(rest[i], func(id afloat.HostID) bool { return peers[id] }) {
-			continue
+	limit := slowSync(syncs)
+	sound := 1 + slices.IndexFunc(waves[1:], func(wave []afloat.HostID) bool { return !ailing[wave[0]] && !s.reports[wave[0]].fellBack(goal) })
+	for i := sound; i > 0 && i < len(waves); i++ {
+		candidates := slices.DeleteFunc(slices.Clone(waves[i]), func(id afloat.HostID) bool { return syncs[id] > limit || hindered[id] || holders[id] == 0 })
+		if len(waves[i]) >= leastCandidates && len(candidates) > 0 && !slices.ContainsFunc(waves[i], func(id afloat.HostID) bool { return peers[id] }) {
+			return canaryChoice{hosts: candidates, wave: i, sound: sound}
 		}
-		quick := slices.MinFunc(candidates, func(a, b afloat.HostID) int { return cmp.Compare(syncs[a], syncs[b]) })
-		home := append([]afloat.HostID{slow}, except(rest[i], quick)...)
-		return slices.Concat([][]afloat.HostID{{quick}}, rest[:sound], [][]afloat.HostID{home}, rest[sound:i], rest[i+1:])
 	}
-	return waves
+	return canaryChoice{}
+}
+
+// canaryGrace is how much later than another host the plan's canary may finish its snapshots, and still be the canary.
+const canaryGrace = time.Second
+
+// withReadyCanary waits until the canary has taken its snapshots, or replaces it by a host that has done so sooner. The
+// whole fleet waits for the canary, and those snapshots are both its longest step and a good measure of its speed. An
+// observation period is far longer, so the canary of a rollout with one stays as it was planned.
+func (r *roller) withReadyCanary(ctx context.Context, waves [][]afloat.HostID, choice canaryChoice) ([][]afloat.HostID, error) {
+	if len(choice.hosts) == 0 || r.course.action != actionForward || r.Soak > 0 || r.course.ends == nil || !r.course.ends.migrates(r.canary) {
+		return waves, nil
+	}
+	r.emit(Event{Phase: PhaseSnapshotting, Detail: "the first host to finish becomes the canary"})
+	for began := time.Now(); !r.ahead.isOver(r.canary) && time.Since(began) < r.StartTimeout; {
+		if first, at := r.ahead.firstReady(choice.hosts); first != 0 && time.Since(at) >= canaryGrace {
+			r.canary, r.trials = first, append(except(r.trials, r.canary), first)
+			return choice.swap(waves, first), nil
+		}
+		r.waiting(began, fmt.Errorf("%s are taking snapshots", listed("host", slices.Concat(waves[0], choice.hosts))))
+		if err := cmp.Or(sleep(ctx, min(pollGap(began), canaryGrace/10)), r.paused()); err != nil {
+			return nil, err
+		}
+	}
+	return waves, nil
 }
 
 // meanSyncs returns each host's mean sync time since it started. It omits hosts with fewer than leastSyncs syncs.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -13,20 +14,19 @@ import (
 )
 
 // Among a hundred machines, one is always several times slower than the rest. If each wave waited for its last host, a
-// rollout would take as long as if all hosts were that slow. So in a forward rollout with no observation period between
-// waves, the next wave begins when all but a tenth of the current wave is done. A host that shares a group with a
-// straggler waits for it. The hosts that are being worked on therefore never share a group, and the fencing lock lists
-// all of them. See journal/design/stragglers.md.
-
-// stragglerShare sets how many hosts may be unfinished when the next wave begins: one in every stragglerShare.
-const stragglerShare = 10
+// rollout would take as long as if all hosts were that slow. So once the canary has passed, and unless the operator has
+// asked for an observation period between waves, a host waits only for the hosts of earlier waves that share a group with
+// it. Each cell then goes at its own pace. The hosts that are being worked on never share a group, and the fencing lock
+// lists all of them. See journal/design/stragglers.md.
 
 // crew tracks the hosts whose waves have begun and that are not finished yet.
 type crew struct {
 	jobs  errgroup.Group
 	slots chan struct{} // one for each host that counts against the limit
+	ended chan struct{} // is nudged when a turn ends
 
-	mu    sync.Mutex
+	mu sync.Mutex
+	// turns keeps the turn of a host that has failed or was interrupted, so that the next run begins with that host.
 	turns map[afloat.HostID]*turn
 }
 
@@ -44,7 +44,7 @@ type turn struct {
 }
 
 func newCrew(limit int) *crew {
-	return &crew{slots: make(chan struct{}, limit), turns: map[afloat.HostID]*turn{}}
+	return &crew{slots: make(chan struct{}, limit), ended: make(chan struct{}, 1), turns: map[afloat.HostID]*turn{}}
 }
 
 // admit registers each host of a wave as unfinished, and returns the record that tracks each host's update.
@@ -73,43 +73,79 @@ func (c *crew) claimed() []afloat.HostID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.turns)), func(id afloat.HostID) bool { return !c.turns[id].inHand })
 }
 
-func (c *crew) end(t *turn) {
+// end lets the peers of a turn's host go on. Unless the host is settled, it stays claimed.
+func (c *crew) end(t *turn, settled bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.turns, t.job.id)
+	if settled {
+		delete(c.turns, t.job.id)
+	}
 	close(t.ended)
+	nudge(c.ended)
 }
 
-// runWave records waves[0] in the fencing lock's state, and takes its hosts through their steps. It returns early, with
-// no hosts, if it leaves stragglers behind. Otherwise it waits for every unfinished host, and returns the hosts of the
-// wave that were not postponed because of a dead host.
+// hasOpening reports whether the later waves should begin, since one of their hosts would have no peer to wait for.
+// A host without any peers does not count, as it would always be such a host.
+func (c *crew) hasOpening(later [][]afloat.HostID, peers map[afloat.HostID][]afloat.HostID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := map[afloat.HostID]bool{}
+	for _, id := range slices.Concat(later...) {
+		if len(peers[id]) > 0 && !slices.ContainsFunc(peers[id], func(peer afloat.HostID) bool { return before[peer] || c.turns[peer] != nil }) {
+			return true
+		}
+		before[id] = true
+	}
+	return len(c.turns) == 0
+}
+
+// peersIn returns, for each host of the groups, the other hosts that share one with it.
+func peersIn(groups []Placement) map[afloat.HostID][]afloat.HostID {
+	peers := map[afloat.HostID][]afloat.HostID{}
+	for _, p := range groups {
+		for _, id := range p.Hosts {
+			peers[id] = append(peers[id], p.Hosts...)
+		}
+	}
+	for id, all := range peers {
+		peers[id] = except(slices.Compact(slices.Sorted(slices.Values(all))), id)
+	}
+	return peers
+}
+
+// mayOverlap reports whether later waves may begin before a wave has ended.
+func (r *roller) mayOverlap(wave []afloat.HostID) bool {
+	tested := r.course.action != actionForward || r.proven.Load()
+	return tested && r.Soak == 0 && r.Limit > 1 && len(r.course.only) == 0 && len(except(wave, r.trials...)) == len(wave)
+}
+
+// runWave records waves[0] in the fencing lock's state, and takes its hosts through their steps. If waves may overlap, it
+// returns no hosts as soon as a later wave has one that can begin. Otherwise it waits for every unfinished host, and
+// returns the hosts of the wave that were not postponed because of a dead host.
 func (r *roller) runWave(ctx context.Context, c *crew, number int, waves [][]afloat.HostID) (taken []afloat.HostID, err error) {
-	turns, next := c.admit(r, waves[0]), slices.Concat(waves[1:min(2, len(waves))]...)
+	if r.failing.Load() { // A host of an earlier wave has failed, or has met a pause.
+		return nil, cmp.Or(c.jobs.Wait(), r.interrupted())
+	}
+	overlaps := len(waves) > 1 && r.mayOverlap(waves[0])
+	turns := c.admit(r, waves[0])
 	err = r.beat(ctx, func(claim *Claim) { claim.Wave, claim.Waves, claim.Hosts = number, number-1+len(waves), c.claimed() })
 	if err != nil {
 		return nil, err
 	}
 	r.emit(Event{Phase: PhaseWave, Detail: listed("host", waves[0])})
-	ended, begun, unhindered := make(chan struct{}, len(turns)), 0, next
 	for _, t := range turns {
 		if len(t.after) > 0 {
-			unhindered = except(unhindered, t.job.circle...)
-			c.jobs.Go(func() error { return r.takeLateTurn(ctx, c, t, next) })
+			c.jobs.Go(func() error { return r.takeLateTurn(ctx, c, t) })
 			continue
 		}
 		c.slots <- struct{}{}
-		begun++
-		c.jobs.Go(func() error {
-			defer func() { ended <- struct{}{} }()
-			return r.takeTurn(ctx, c, t)
-		})
+		c.jobs.Go(func() error { return r.takeTurn(ctx, c, t) })
 	}
-	r.snapshotAhead(ctx, unhindered)
-	if r.course.action == actionForward && r.Soak == 0 && r.Limit > 1 && len(next) > 0 && begun >= stragglerShare {
-		for range begun - begun/stragglerShare {
-			<-ended
-		}
-		if r.interrupted() == nil {
+	if r.Soak > 0 && len(waves) > 1 {
+		r.ahead.urge(waves[1][:min(len(waves[1]), r.Limit)])
+	}
+	for peers := peersIn(r.groups); overlaps && r.interrupted() == nil; <-c.ended {
+		if c.hasOpening(waves[1:], peers) {
 			return nil, nil
 		}
 	}
@@ -126,44 +162,50 @@ func (r *roller) runWave(ctx context.Context, c *crew, number int, waves [][]afl
 // releases. After a host fails, no other host begins a step, but none is canceled, so a restart in progress is
 // completed.
 func (r *roller) takeTurn(ctx context.Context, c *crew, t *turn) error {
-	defer c.end(t)
+	settled := true
+	defer func() { c.end(t, settled) }()
 	leaveSlot, id := sync.OnceFunc(func() { <-c.slots }), t.job.id
 	defer leaveSlot()
 	if t.job.leaveSlot = leaveSlot; r.Limit == 1 { // One host at a time means that the next begins only once this one is done.
 		t.job.leaveSlot = func() {}
 	}
+	r.ahead.noteTurn(id)
 	err := t.job.roll(ctx)
 	if t.heldUp = errors.Is(err, errHeldUp); t.heldUp {
 		r.emit(Event{Host: id, Phase: PhasePassedOver, Detail: err.Error()})
 		return nil
 	}
-	if r.passOver(ctx, id, err) || err == nil || errors.Is(err, errAnotherFailed) {
+	if settled = r.passOver(ctx, id, err) || err == nil; settled || errors.Is(err, errAnotherFailed) {
 		return nil
 	}
 	r.failing.Store(true)
 	return err
 }
 
-// takeLateTurn rolls a host after its straggling peers have finished. If one of those is postponed because of a dead
-// host, this host is postponed too, and both are planned again.
-func (r *roller) takeLateTurn(ctx context.Context, c *crew, t *turn, next []afloat.HostID) error {
+// takeLateTurn rolls a host after its peers of earlier waves have finished, and after the check that comes between
+// waves. If one of those peers is postponed because of a dead host, this host is postponed too, and both are planned
+// again.
+func (r *roller) takeLateTurn(ctx context.Context, c *crew, t *turn) error {
 	for _, earlier := range t.after {
 		<-earlier.ended
 		t.heldUp = t.heldUp || earlier.heldUp
 	}
 	if t.heldUp || r.failing.Load() {
-		c.end(t)
+		c.end(t, true)
 		return nil
 	}
-	c.mu.Lock()
-	t.inHand = true
-	c.mu.Unlock()
-	if err := r.beat(ctx, func(claim *Claim) { claim.Hosts = c.claimed() }); err != nil {
+	err := cmp.Or(r.paused(), r.checkService(ctx))
+	if err == nil {
+		c.mu.Lock()
+		t.inHand = true
+		c.mu.Unlock()
+		err = r.beat(ctx, func(claim *Claim) { claim.Hosts = c.claimed() })
+	}
+	if err != nil {
 		r.failing.Store(true)
-		c.end(t)
+		c.end(t, true)
 		return err
 	}
 	c.slots <- struct{}{}
-	r.snapshotAhead(ctx, slices.DeleteFunc(slices.Clone(next), func(id afloat.HostID) bool { return !slices.Contains(t.job.circle, id) }))
 	return r.takeTurn(ctx, c, t)
 }

@@ -234,6 +234,9 @@ func (r *roller) planWithout(s *survey, dead []afloat.HostID) (waves [][]afloat.
 	}
 	mark(r.deaths.waited, held)
 	waves, canary := withCanary(waves, plan.Done, s.dir.Groups)
+	if canary {
+		r.trials = append(r.trials, waves[0][0])
+	}
 	if canary && r.course.action == actionForward {
 		r.canary = waves[0][0]
 	}

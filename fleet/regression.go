@@ -87,6 +87,7 @@ func regression(before, after *survey, ends *Ends) error {
 // periods is the controller's state for detecting that upgraded hosts serve worse than the others, in consecutive
 // measuring periods.
 type periods struct {
+	mu longLock
 	// start has the hosts' reports from the start of the present measuring period, or is nil.
 	start *survey
 	// lastWasWorse means that the upgraded hosts served far worse than the others in the previous period.
@@ -97,6 +98,8 @@ type periods struct {
 // row in which the upgraded hosts served far worse than the others.
 func (r *roller) checkService(ctx context.Context) error {
 	p := &r.periods
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if r.course.action != actionForward || r.course.ends == nil || r.NoCompare || p.start != nil && time.Since(p.start.began) < r.patience {
 		return nil
 	}
