@@ -40,6 +40,8 @@ type pass struct {
 	session uint64
 	// repeats means that the copies are given recent commands, and not the live log: see recent.go.
 	repeats bool
+	// starved means that some group has lost its last copy for lack of processor time.
+	starved bool
 	kinds   map[afloat.GroupID]string
 	// forks has the trial copies that are still running, by group. after has, for each group, the index after which
 	// entries run at the next application level.
@@ -53,7 +55,7 @@ func (d *driver) pass(ctx context.Context, cast map[afloat.HostID][]candidate, r
 	if err := p.load(ctx, cast); err != nil {
 		return err
 	}
-	for last := false; len(p.forks) > 0 && !last && len(p.findings.Faults) == 0; {
+	for last := false; len(p.forks) > 0 && !last && !p.starved && len(p.findings.Faults) == 0; {
 		began := time.Now()
 		if err := p.wait(ctx, pause); err != nil {
 			return err
@@ -65,6 +67,9 @@ func (d *driver) pass(ctx context.Context, cast map[afloat.HostID][]candidate, r
 		}
 		p.take(p.callAll(ctx, "run their forks", requests, groups))
 		p.ran += time.Since(began)
+	}
+	if p.starved { // What starved may also have hung, so the rehearsal is not over until the group has run in full.
+		p.insists, p.ran = true, 0
 	}
 	return cmp.Or(ctx.Err(), p.interruption())
 }
@@ -85,7 +90,7 @@ func (p *pass) end(ctx context.Context, cast map[afloat.HostID][]candidate) {
 func (p *pass) load(ctx context.Context, cast map[afloat.HostID][]candidate) error {
 	requests, groups := map[afloat.HostID]Request{}, map[afloat.HostID][]afloat.GroupID{}
 	for id, candidates := range cast {
-		requests[id] = Request{Session: p.session, Start: &start{Groups: candidates, MaxBytes: cmp.Or(p.MaxBytes, defaultMaxBytes)}}
+		requests[id] = Request{Session: p.session, Start: &start{Groups: candidates, MaxBytes: cmp.Or(p.MaxBytes, defaultMaxBytes), Insists: p.insists}}
 		for _, c := range candidates {
 			groups[id], p.kinds[c.Group] = append(groups[id], c.Group), c.Kind
 		}
@@ -167,6 +172,10 @@ func (p *pass) take(replies map[afloat.HostID]Reply) {
 			case p.repeats:
 				delete(p.unrun, group)
 			}
+		}
+		if slices.ContainsFunc(all[group], func(f standing) bool { return f.Starved }) && !slices.ContainsFunc(all[group], func(f standing) bool { return f.Ended == "" }) {
+			p.starved = true
+			delete(p.repeated, group)
 		}
 	}
 }

@@ -122,6 +122,8 @@ type driver struct {
 	findings fork.Findings
 	// ran is how long live entries have run through the trial copies.
 	ran time.Duration
+	// insists means that copies have starved at the lowest priority, so that later ones run at their hosts' own.
+	insists bool
 	// forked has the groups whose trial copies have run, and unfit those that cannot be copied. left has the groups
 	// that were left out, keyed by the reason.
 	forked, unfit map[afloat.GroupID]bool

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -30,7 +31,10 @@ func TestMain(m *testing.M) {
 }
 
 // counter counts its commands. At level 2, each command names a mistake to make.
-type counter struct{ n uint64 }
+type counter struct {
+	n      uint64
+	stalls bool
+}
 
 var kind = afloat.Kind{
 	Name: "counter", Level: 2, EqualSnapshots: true, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) },
@@ -58,6 +62,10 @@ func (m *counter) Apply(batch []*afloat.Command) error {
 			continue
 		}
 		fmt.Println("what a fork prints must do no harm")
+		if file, ok := strings.CutPrefix(string(c.Data), "stall while there is "); ok {
+			_, err := os.Stat(file)
+			m.stalls = err == nil
+		}
 		switch string(c.Data) {
 		case "double":
 			m.n++
@@ -91,6 +99,9 @@ func (m *counter) Restore(_ afloat.Point, r io.Reader) error {
 
 func (m *counter) Snapshot(afloat.Point) func(io.Writer) error {
 	n := m.n
+	if m.stalls {
+		time.Sleep(time.Hour)
+	}
 	return func(w io.Writer) error { return binary.Write(w, binary.BigEndian, n) }
 }
 
@@ -313,5 +324,27 @@ func TestARehearsalLeavesNoFiles(t *testing.T) {
 	report, err := h.rehearse("panic", rehearsal.Options{})
 	if left, _ := filepath.Glob(scratch + "/afloat-rehearsal-*"); err != nil || report.Err() == nil || len(left) > 0 {
 		t.Fatalf("%v, and it has left %v\n%s", err, left, report)
+	}
+}
+
+// A process that sleeps gets as little processor time as one that starves.
+func TestForksThatGetNoProcessorAreMadeAgainAtTheHostsPriority(t *testing.T) {
+	if t.Parallel(); runtime.GOOS != "linux" {
+		t.Skip("only Linux tells how long another process has run")
+	}
+	h, busy := newTheatre(t), t.TempDir()+"/busy"
+	if err := os.WriteFile(busy, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	call := h.fleet.Call
+	h.fleet.Call = func(ctx context.Context, id afloat.HostID, req rehearsal.Request) (rehearsal.Reply, error) {
+		if req.Start != nil && req.Start.Insists {
+			_ = os.Remove(busy) // The other host may have been first.
+		}
+		return call(ctx, id, req)
+	}
+	report, err := h.rehearse("stall while there is "+busy, rehearsal.Options{})
+	if _, gone := os.Stat(busy); err != nil || report.Passed() != nil || gone == nil {
+		t.Fatalf("%v, and the forks were made again: %t\n%s", err, gone != nil, report)
 	}
 }

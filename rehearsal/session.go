@@ -55,6 +55,8 @@ type progress struct {
 	// Ended says why the trial copy has ended, or is "". Lasting means that another try would end in the same way.
 	Ended   string `json:"ended,omitempty"`
 	Lasting bool   `json:"lasting,omitempty"`
+	// Starved means that the copy has ended because it got too little processor time at the lowest priority.
+	Starved bool `json:"starved,omitempty"`
 }
 
 // outcome has the hashes by which a group's trial copies on different hosts are compared.
@@ -113,7 +115,7 @@ func startSession(host *afloat.Host, id uint64, plan *start) *session {
 		draft, err := newScratch()
 		if s.cannot = err; err == nil {
 			defer draft.Close()
-			s.cannot = s.load(ctx, draft.Path, plan.Groups)
+			s.cannot = s.load(ctx, draft.Path, plan.Groups, !plan.Insists)
 		}
 		close(s.loaded)
 		<-ctx.Done()
@@ -144,7 +146,7 @@ func (s *session) close() {
 	}
 }
 
-func (s *session) load(ctx context.Context, dir string, groups []candidate) error {
+func (s *session) load(ctx context.Context, dir string, groups []candidate, yields bool) error {
 	free, err := disk.OS().Free(dir)
 	s.freeRoom = free / freeRoomDivisor
 	for _, p := range []**fork.Process{&s.control, &s.trial} {
@@ -153,7 +155,7 @@ func (s *session) load(ctx context.Context, dir string, groups []candidate) erro
 			own, err = os.MkdirTemp(dir, "")
 		}
 		if err == nil {
-			*p, err = fork.Start(ctx, own)
+			*p, err = fork.Start(ctx, own, yields)
 		}
 	}
 	if err != nil {
@@ -163,7 +165,9 @@ func (s *session) load(ctx context.Context, dir string, groups []candidate) erro
 	defer cancel()
 	for _, c := range groups {
 		f := &forked{Group: c.Group, Raise: c.Raise, repeats: c.Recent > 0}
-		if s.forks = append(s.forks, f); s.trial.Kinds[c.Kind].Level < c.To {
+		if s.forks = append(s.forks, f); s.isStarved() {
+			continue
+		} else if s.trial.Kinds[c.Kind].Level < c.To {
 			f.giveUp(fmt.Sprintf("the program does not give replay the kind %q at level %d", c.Kind, c.To))
 		} else if err := s.makeFork(ctx, f, dir, tailBytes/len(groups)); errors.Is(err, errNoRoom) {
 			f.giveUp(err.Error())
@@ -215,13 +219,18 @@ func (s *session) makeFork(ctx context.Context, f *forked, dir string, tailBytes
 	}
 	deadline, _ := ctx.Deadline()
 	for _, p := range []*fork.Process{s.control, s.trial} {
-		if fault := p.Load(f.Group, state, time.Until(deadline)).Stopped; fault != nil {
+		if fault := p.Load(f.Group, state, time.Until(deadline)).Stopped; s.isStarved() {
+			break
+		} else if fault != nil {
 			f.giveUp("its state could not be restored: " + fault.Detail)
 			break
 		}
 	}
 	return nil
 }
+
+// isStarved reports whether one of the two processes has ended for lack of processor time, and with it all copies.
+func (s *session) isStarved() bool { return s.control.Starved() || s.trial.Starved() }
 
 // spend counts some bytes of a group's trial copy against the limits on size, and reports whether there is room left.
 func (s *session) spend(f *forked, bytes int64) bool {
@@ -277,9 +286,15 @@ func (s *session) run(r *round) (Reply, error) {
 	began, failed := time.Now(), false
 	for _, f := range s.forks {
 		f.Findings = fork.Findings{}
-		if span, asked := r.Spans[f.Group]; asked && f.Ended == "" && !failed && time.Since(began) < roundBudget { // After a fault the trial's process may be gone.
+		if span, asked := r.Spans[f.Group]; asked && f.Ended == "" && !failed && !s.isStarved() && time.Since(began) < roundBudget { // After a fault the trial's process may be gone.
 			s.advance(f, span, r.Last, began.Add(roundTime))
 			failed = len(f.Findings.Faults) > 0 && f.Ended != ""
+		}
+	}
+	for _, f := range s.forks {
+		if f.Ended == "" && s.isStarved() {
+			f.Starved = true
+			f.end("a host's other work has left its forks no processor time")
 		}
 		if f.Ended == "" {
 			f.Available, f.Final = f.tail.Last()
@@ -295,7 +310,7 @@ func (s *session) run(r *round) (Reply, error) {
 func (s *session) advance(f *forked, span span, last bool, deadline time.Time) {
 	batch := fork.Batch{After: span.After, Entries: f.tail.Take(span.UpTo), Repeats: f.repeats}
 	batch.Entries = slices.DeleteFunc(batch.Entries, func(e backend.Entry) bool { return e.Index <= f.Applied })
-	run := func(p *fork.Process, into *outcome) (r fork.Reply) {
+	run := func(p *fork.Process, into *outcome, deadline time.Time) (r fork.Reply) {
 		if r = p.Run(f.Group, batch, time.Until(deadline)); r.Stopped == nil && last {
 			sum := p.Sum(f.Group, time.Until(deadline))
 			r.Checksum, r.Stopped = sum.Checksum, sum.Stopped
@@ -303,14 +318,18 @@ func (s *session) advance(f *forked, span span, last bool, deadline time.Time) {
 		*into = outcome{r.Digests, r.Checksum}
 		return r
 	}
-	control := run(s.control, &f.Control)
-	if control.Stopped != nil {
+	control := run(s.control, &f.Control, time.Now().Add(time.Until(deadline)/3)) // So the trial has at least twice as long.
+	if s.isStarved() {
+		return
+	} else if control.Stopped != nil {
 		f.end("a fork has failed at the live level: " + control.Stopped.Detail)
 		return
 	}
 	batch.Level, batch.Expected = f.To, control.Steps
-	trial := run(s.trial, &f.Trial)
-	if f.Findings = trial.Findings; trial.Stopped != nil {
+	trial := run(s.trial, &f.Trial, deadline)
+	if f.Findings = trial.Findings; s.isStarved() {
+		return
+	} else if trial.Stopped != nil {
 		f.Findings.AddFault(*trial.Stopped)
 		f.end(string(trial.Stopped.Sort))
 	}

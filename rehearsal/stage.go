@@ -85,6 +85,8 @@ type candidate struct {
 type start struct {
 	Groups   []candidate `json:"groups"`
 	MaxBytes int64       `json:"max_bytes"`
+	// Insists means that the copies run at the host's own priority, since they have starved at the lowest.
+	Insists bool `json:"insists,omitempty"`
 }
 
 // round asks a host to run more of the live log through its copies of groups. If Last is set, the copies also compute

@@ -29,14 +29,20 @@ type Process struct {
 	stderr   firstBytes
 	// end kills the process, and returns its exit status.
 	end func() error
+	// yields means that the process runs at the lowest priority. starved means that it was ended for lack of a processor.
+	yields, starved bool
 }
 
 // helloTime is how long the new process may take to reach replay.Serve.
 const helloTime = 20 * time.Second
 
-// Start starts the running program again as a child process, on one processor and at the lowest priority, with dir as
-// its folder for temporary files. The process ends when ctx does.
-func Start(ctx context.Context, dir string) (*Process, error) {
+// A process at the lowest priority is starved if it has run for less than leastRun in a whole starveTime of one request.
+// That is a hundredth. Beside one busy program it gets a seventieth.
+const starveTime, leastRun = 10 * time.Second, 100 * time.Millisecond
+
+// Start starts the running program again as a child process, on one processor, with dir as its folder for temporary
+// files. If it yields, it has the lowest priority. The process ends when ctx does.
+func Start(ctx context.Context, dir string, yields bool) (*Process, error) {
 	program, err := os.Executable()
 	if runtime.GOOS == "linux" { // A rollout may have replaced the file.
 		program, err = "/proc/self/exe", nil
@@ -65,12 +71,71 @@ func Start(ctx context.Context, dir string) (*Process, error) {
 	if p.Kinds = hello.Kinds; hello.Stopped != nil {
 		return nil, fmt.Errorf("the program does not call replay.Serve when it is started with %s: %s", Argument, hello.Stopped.Detail)
 	}
-	lowerPriority(p.cmd.Process.Pid) // Only now: at the lowest priority on a busy machine, it might not have started in time.
+	if p.yields = yields; yields {
+		lowerPriority(p.cmd.Process.Pid) // Only now: at the lowest priority on a busy machine, it might not have started in time.
+	}
 	return p, nil
 }
 
-// Close ends the process.
-func (p *Process) Close() { _ = p.end() }
+// Close ends the process. It waits only briefly for one that yields, since even exiting takes a processor.
+func (p *Process) Close() {
+	if !p.yields {
+		_ = p.end()
+		return
+	}
+	_ = p.cmd.Process.Kill() // It may have ended.
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_ = p.end()
+	}()
+	select {
+	case <-ended:
+	case <-time.After(time.Second):
+	}
+}
+
+// Starved reports whether the last request has failed only because a process that yields did not answer in time. That
+// says nothing about its program.
+func (p *Process) Starved() bool { return p.starved }
+
+// watchForStarving ends the wait for a reply once the process is starved. The caller must call stop.
+func (p *Process) watchForStarving() (stop func()) {
+	var watching sync.WaitGroup
+	answered := make(chan struct{})
+	before, known := cpuTime(p.cmd.Process.Pid)
+	watching.Go(func() {
+		for known {
+			select {
+			case <-answered:
+				return
+			case <-time.After(starveTime):
+			}
+			last := before
+			if before, known = cpuTime(p.cmd.Process.Pid); known && before-last < leastRun {
+				_, _ = p.pipes[0].SetDeadline(time.Now()), p.pipes[1].SetDeadline(time.Now()) // If that fails, the first deadline holds.
+				return
+			}
+		}
+	})
+	return func() {
+		close(answered)
+		watching.Wait()
+	}
+}
+
+// cpuTime returns for how long a process has run. Only Linux tells that.
+func cpuTime(pid int) (_ time.Duration, known bool) {
+	const userField, tick = 11, 10 * time.Millisecond
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	if err != nil || len(fields) < userField+2 {
+		return 0, false
+	}
+	var user, system time.Duration
+	_, err = fmt.Sscan(fields[userField]+" "+fields[userField+1], &user, &system)
+	return (user + system) * tick, err == nil
+}
 
 // Load creates a fork of a group in the process, from a snapshot.
 func (p *Process) Load(group backend.GroupID, state State, limit time.Duration) Reply {
@@ -92,6 +157,9 @@ func (p *Process) Sum(group backend.GroupID, limit time.Duration) Reply {
 func (p *Process) ask(req request, limit time.Duration) (r Reply) {
 	deadline := time.Now().Add(limit)
 	err := errors.Join(p.pipes[0].SetDeadline(deadline), p.pipes[1].SetDeadline(deadline))
+	if p.yields {
+		defer p.watchForStarving()()
+	}
 	if err == nil {
 		if err = p.requests.Encode(req); err == nil {
 			err = p.replies.Decode(&r)
@@ -99,6 +167,10 @@ func (p *Process) ask(req request, limit time.Duration) (r Reply) {
 	}
 	if err == nil {
 		return r
+	}
+	if p.starved = p.yields && errors.Is(err, os.ErrDeadlineExceeded); p.starved {
+		p.Close()
+		return Reply{Stopped: &status.Fault{Sort: status.Hung, Group: req.Group, Detail: "its process is starved"}}
 	}
 	fault := &status.Fault{Sort: status.Crashed, Group: req.Group, Detail: fmt.Sprintf("its process has ended (%v)", p.end())}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
