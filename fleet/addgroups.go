@@ -21,52 +21,80 @@ import (
 // The new groups take the next ids, have the fleet's initial kind, and go to the copysets (small sets of hosts that
 // share groups) with the fewest groups. No existing group is touched.
 func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) error {
-	return c.addGroups(ctx, "", total, onEvent, func(dir *Directory) int { return len(dir.Groups) + len(dir.Pending) })
+	return c.addGroups(ctx, "", total, onEvent, countGroups)
+}
+
+func countGroups(dir *Directory) int { return len(dir.Groups) + len(dir.Pending) }
+
+// Grow adds groups as [Client.AddGroups] does, unless total is 0, and then calls spread, which moves data to them. It holds
+// the fencing lock throughout, so that no other command changes the fleet meanwhile. Before each of its steps, spread
+// must call paused, and return that error: see [Client.PauseRollout].
+func (c *Client) Grow(ctx context.Context, total int, spread func(ctx context.Context, paused func() error) error) error {
+	if err := checkTotal(total); err != nil {
+		return err
+	}
+	return c.drive(ctx, "grow", Goal{}, nil, func(ctx context.Context, d *driver) error {
+		if total > 0 {
+			if err := d.foundUpTo(ctx, "", total, countGroups); err != nil {
+				return err
+			}
+		}
+		return spread(ctx, d.paused)
+	})
+}
+
+func checkTotal(total int) error {
+	if total < 0 || total >= int(DirectoryGroup) {
+		return fmt.Errorf("%w: a fleet has from 0 to %d groups", ErrRefused, DirectoryGroup-1)
+	}
+	return nil
 }
 
 // addGroups bootstraps groups of a kind until count would return total. An empty kind means the fleet's initial kind.
 func (c *Client) addGroups(ctx context.Context, kind string, total int, onEvent func(Event), count func(*Directory) int) error {
-	if total < 0 || total >= int(DirectoryGroup) {
-		return fmt.Errorf("%w: a fleet has from 0 to %d groups", ErrRefused, DirectoryGroup-1)
+	if err := checkTotal(total); err != nil {
+		return err
 	}
-	return c.drive(ctx, "add groups", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
-		s, err := d.surveyPatiently(ctx)
-		if err != nil {
+	return c.drive(ctx, "add groups", Goal{}, onEvent, func(ctx context.Context, d *driver) error { return d.foundUpTo(ctx, kind, total, count) })
+}
+
+func (d *driver) foundUpTo(ctx context.Context, kind string, total int, count func(*Directory) int) error {
+	s, err := d.surveyPatiently(ctx)
+	if err != nil {
+		return err
+	}
+	if kind == s.dir.Kind {
+		kind = ""
+	} else if kind != "" {
+		if err := s.checkOtherKind(kind); err != nil {
 			return err
 		}
-		if kind == s.dir.Kind {
-			kind = ""
-		} else if kind != "" {
-			if err := s.checkOtherKind(kind); err != nil {
-				return err
-			}
+	}
+	planned, err := s.placeNew(min(len(s.dir.Groups)+len(s.dir.Pending)+total-count(s.dir), int(DirectoryGroup)-1))
+	if err != nil {
+		return err
+	}
+	if err := notAccepted(s.toAcceptForFounding(slices.Concat(s.dir.Pending, planned))); err != nil {
+		return fmt.Errorf("no group was added: %w", err)
+	}
+	if err := d.checkNeverUsed(ctx, s, planned); err != nil {
+		return fmt.Errorf("no group was added: %w", err)
+	}
+	if err := d.amend(ctx, command{Op: opPlanGroups, Placements: planned, Kind: kind}); err != nil {
+		return err
+	}
+	pending := d.known.Load().Pending
+	for done := 0; done < len(pending); done += movesAtOnce {
+		d.emit(Event{Phase: PhaseFounding, Done: int64(done), Total: int64(len(pending))})
+		batch, ctx := errgroup.WithContext(ctx)
+		for _, p := range pending[done:min(done+movesAtOnce, len(pending))] {
+			batch.Go(func() error { return d.found(ctx, p) })
 		}
-		planned, err := s.placeNew(min(len(s.dir.Groups)+len(s.dir.Pending)+total-count(s.dir), int(DirectoryGroup)-1))
-		if err != nil {
+		if err := errors.Join(batch.Wait(), d.paused()); err != nil {
 			return err
 		}
-		if err := notAccepted(s.toAcceptForFounding(slices.Concat(s.dir.Pending, planned))); err != nil {
-			return fmt.Errorf("no group was added: %w", err)
-		}
-		if err := d.checkNeverUsed(ctx, s, planned); err != nil {
-			return fmt.Errorf("no group was added: %w", err)
-		}
-		if err := d.amend(ctx, command{Op: opPlanGroups, Placements: planned, Kind: kind}); err != nil {
-			return err
-		}
-		pending := d.known.Load().Pending
-		for done := 0; done < len(pending); done += movesAtOnce {
-			d.emit(Event{Phase: PhaseFounding, Done: int64(done), Total: int64(len(pending))})
-			batch, ctx := errgroup.WithContext(ctx)
-			for _, p := range pending[done:min(done+movesAtOnce, len(pending))] {
-				batch.Go(func() error { return d.found(ctx, p) })
-			}
-			if err := errors.Join(batch.Wait(), d.paused()); err != nil {
-				return err
-			}
-		}
-		return d.amend(ctx, command{Op: opAddGroups, Placements: pending})
-	})
+	}
+	return d.amend(ctx, command{Op: opAddGroups, Placements: pending})
 }
 
 // placeNew chooses hosts for the groups up to total that are neither in the fleet directory nor pending. It uses only

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -171,5 +172,21 @@ func TestAPauseStopsARecoveryOrARepairUntilItsPointOfNoReturn(t *testing.T) {
 		f.mustFail(f.Repair(f.ctx, repair, nil), ErrPaused)
 		f.mustFail(marked().RemoveHost(f.ctx, 6, nil), ErrPaused)
 		f.expectRetired("")
+	})
+}
+
+func TestGrowthExcludesARolloutAndIsStoppedByAPause(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		other, paused := f.newClient(ClientOptions{}), make(chan error, 1)
+		f.mustFail(f.Grow(f.ctx, 2, func(ctx context.Context, isPaused func() error) error {
+			f.mustFail(other.Forward(ctx, Rollout{}), ErrClaimed, "grow")
+			go func() { paused <- other.PauseRollout(f.ctx) }()
+			return retry(ctx, forever, func() error { return cmp.Or(isPaused(), errAgain) })
+		}), ErrPaused)
+		if f.must(<-paused); len(must(f.Directory(f.ctx)).Groups) != 2 {
+			t.Error("no group was added")
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -84,14 +85,25 @@ func (g Growth) PlanEven(ctx context.Context, groups int) (plan Plan, _ error) {
 
 // Run carries out a plan. Unless onMoved is nil, it is called after each move, with the time for which the slots were
 // frozen. Its calls never overlap.
+//
+// A plan that adds a group or has several moves runs under the fleet's fencing lock, as [fleet.Client.Grow] says, and so
+// needs an operator's certificate. A pause lets the moves that have begun finish.
 func (g Growth) Run(ctx context.Context, plan Plan, onMoved func(m Move, frozen time.Duration)) error {
-	if len(plan.Add) > 0 {
-		if err := g.Fleet.AddGroups(ctx, int(slices.Max(plan.Add)), nil); err != nil {
-			return err
-		}
+	spread := func(ctx context.Context, paused func() error) error {
+		return g.spread(ctx, plan.Moves, paused, onMoved)
 	}
+	switch {
+	case len(plan.Add) > 0:
+		return g.Fleet.Grow(ctx, int(slices.Max(plan.Add)), spread)
+	case len(plan.Moves) > 1:
+		return g.Fleet.Grow(ctx, 0, spread)
+	}
+	return spread(ctx, func() error { return nil })
+}
+
+func (g Growth) spread(ctx context.Context, moves []Move, paused func() error, onMoved func(Move, time.Duration)) error {
 	byTaker := map[afloat.GroupID][]Move{}
-	for _, m := range plan.Moves {
+	for _, m := range moves {
 		byTaker[m.To] = append(byTaker[m.To], m)
 	}
 	var telling sync.Mutex
@@ -100,6 +112,9 @@ func (g Growth) Run(ctx context.Context, plan Plan, onMoved func(m Move, frozen 
 	for _, moves := range byTaker {
 		all.Go(func() error {
 			for _, m := range moves {
+				if paused() != nil { // An error would cancel the wait for the other moves.
+					return nil
+				}
 				frozen, err := g.Do(ctx, m)
 				if err != nil {
 					return err
@@ -112,5 +127,5 @@ func (g Growth) Run(ctx context.Context, plan Plan, onMoved func(m Move, frozen 
 			return nil
 		})
 	}
-	return all.Wait()
+	return cmp.Or(all.Wait(), paused())
 }
