@@ -101,7 +101,7 @@ func (s *survey) foreseeing(c course) *survey {
 	ahead.reports = map[afloat.HostID]*Report{}
 	claim := s.claim()
 	for id, r := range s.reports {
-		if ahead.reports[id] = r; claim != nil && slices.Contains(claim.Hosts, id) && !r.StaysDrained {
+		if ahead.reports[id] = r; claim != nil && slices.Contains(claim.Hosts, id) && !r.keepsItsDrain() {
 			undrained := *r
 			undrained.Replicas.Draining, ahead.reports[id] = false, &undrained
 		}

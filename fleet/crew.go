@@ -175,11 +175,25 @@ func (r *roller) takeTurn(ctx context.Context, c *crew, t *turn) error {
 		r.emit(Event{Host: id, Phase: PhasePassedOver, Detail: err.Error()})
 		return nil
 	}
+	if err == nil {
+		r.unclaim(c, t)
+	}
 	if settled = r.passOver(ctx, id, err) || err == nil; settled || errors.Is(err, errAnotherFailed) {
 		return nil
 	}
 	r.failing.Store(true)
 	return err
+}
+
+// unclaim takes a host that is done out of the fencing lock's state, with the next heartbeat. A controller that takes
+// over undrains the hosts that are listed there, and up to version 0.1.0 a host then also ends an operator's drain.
+func (r *roller) unclaim(c *crew, t *turn) {
+	c.mu.Lock()
+	t.inHand = false
+	c.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.claim.Hosts = except(r.claim.Hosts, t.job.id)
 }
 
 // takeLateTurn rolls a host after its peers of earlier waves have finished, and after the check that comes between

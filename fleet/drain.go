@@ -9,8 +9,8 @@ import (
 )
 
 // A drain moves all leaderships off a host, and there are two kinds. A plain drain prepares a restart, and ends with
-// the process. A lasting drain is saved in the store. Only an operator's direct order ends it, not a restart or a
-// controller's order.
+// the process. A lasting drain is saved in the store. Only an operator's direct order ends it, not a restart. A
+// controller ends only a drain that a controller has ordered.
 
 // drainNote is the key under which the store records that the host must lead no group, even after a restart. The value
 // is empty otherwise.
@@ -37,6 +37,9 @@ func (c *Client) Undrain(ctx context.Context, host afloat.HostID) error {
 // is a common reason for the order.
 func (a *Agent) obeyDrain(ctx context.Context, o order) error {
 	var unsaved error
+	if o.Epoch == 0 {
+		a.drainedByHand.Store(true)
+	}
 	if o.Lasting {
 		a.staysDrained.Store(true)
 		if err := a.host.Storage().SaveNote(drainNote, []byte("by an operator")); err != nil {
@@ -53,6 +56,9 @@ func (a *Agent) obeyUndrain(ctx context.Context, o order) error {
 		}
 		a.staysDrained.Store(false)
 	}
+	if o.Epoch == 0 {
+		a.drainedByHand.Store(false)
+	}
 	return a.endBriefDrain(ctx)
 }
 
@@ -63,13 +69,16 @@ func (a *Agent) drain(ctx context.Context) error {
 	return a.host.Drain(ctx)
 }
 
-// endBriefDrain lets the host lead again, unless an operator has ordered a drain that outlasts restarts.
+// endBriefDrain lets the host lead again, unless an operator has ordered its drain.
 func (a *Agent) endBriefDrain(ctx context.Context) error {
-	if a.staysDrained.Load() {
+	if a.staysDrained.Load() || a.drainedByHand.Load() {
 		return nil
 	}
 	return a.host.Undrain(ctx)
 }
+
+// keepsItsDrain reports whether a controller's order to undrain the host would change nothing.
+func (r *Report) keepsItsDrain() bool { return r.StaysDrained || r.DrainedByHand }
 
 func (a *Agent) drainIsNoted() bool {
 	note, err := a.host.Storage().Note(drainNote)

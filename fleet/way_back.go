@@ -219,7 +219,7 @@ func (s *survey) unspared(restarted map[afloat.HostID]bool) []afloat.HostID {
 	// The hosts of a running controller's wave are only briefly drained or restarting, and a rollback would take them
 	// over. So they are no obstacle, but the other hosts of their groups may be.
 	inHand := func(id afloat.HostID) bool {
-		return claim.Held && slices.Contains(claim.Hosts, id) && (s.reports[id] == nil || !s.reports[id].StaysDrained)
+		return claim.Held && slices.Contains(claim.Hosts, id) && (s.reports[id] == nil || !s.reports[id].keepsItsDrain())
 	}
 	for _, p := range s.guarded() {
 		lead := s.leaderOf(p.Group)

@@ -287,6 +287,9 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [driver-102](bugs/driver/driver-102-what-93481c62-cannot-start-with.md) | The way back was called open though 93481c62 could not start with a host's flags or certificate. |
 | [driver-103](bugs/driver/driver-103-safe-to-stop-among-old-hosts.md) | Safe-to-stop allowed an outage beside a cut link between two hosts of 93481c62. |
 | [driver-110](bugs/driver/driver-110-open-where-going-back-fails.md) | Status called the way back open beside a missing volume, or a cut admin route. |
+| [driver-speed-1](bugs/driver/driver-speed-1-a-starved-fork-was-called-hung.md) | On busy cores a rehearsal called a sound build hung. |
+| [driver-speed-2](bugs/driver/driver-speed-2-a-pause-did-not-stop-grow.md) | A pause did not stop `grow`. |
+| [driver-speed-3](bugs/driver/driver-speed-3-a-rerun-ended-an-operators-drain.md) | A resumed rollout ended an operator's drain. |
 | [flakes-53](bugs/flakes/flakes-53-one-limit-for-thousands-of-round-trips.md) | One time limit for thousands of round trips. |
 | [flakes-54](bugs/flakes/flakes-54-four-tests-on-busy-cores.md) | Four more tests that timed the machine. |
 | [flakes-55](bugs/flakes/flakes-55-an-operator-that-never-vouched.md) | The torture's operator never vouched beside an empty host. |
