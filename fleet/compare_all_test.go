@@ -106,10 +106,19 @@ func TestACommitComparesWhileItRehearsesAndIsNotRecordedBeforeBothHavePassed(t *
 	})
 }
 
+// runTimed runs a test of a fleet that depends on how long things take. On the real clock it would measure the machine.
+func runTimed(t *testing.T, body func(*testing.T)) {
+	t.Helper()
+	if testenv.RealClock {
+		t.Skip("it needs the fake clock")
+	}
+	testenv.Run(t, body)
+}
+
 // Host 7 stands for a machine without power, which refuses nothing.
 func TestAControllerWaitsOnlyOnceForADeadHostThatHoldsNothing(t *testing.T) {
 	t.Parallel()
-	testenv.RunOnFakeClock(t, func(t *testing.T) {
+	runTimed(t, func(t *testing.T) {
 		f := startCells(t, -1)
 		var delay atomic.Int64
 		delay.Store(int64(time.Hour))
