@@ -64,7 +64,7 @@ func TestADrainThatAKilledDriverLeftBlocksNoPlan(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 1, 3, "v1")
 		f.must(f.drive(f.ctx, actionForward, Goal{}, nil, func(ctx context.Context, d *driver) error {
-			f.must(f.Drain(ctx, 1))
+			f.must(d.briefOrder(ctx, 1, "drain"))
 			return d.beat(ctx, func(c *Claim) { c.Hosts = []afloat.HostID{1} })
 		}))
 		if plan, err := f.PlanForward(f.ctx, Rollout{}); err != nil || len(plan.Blockers) > 0 {
