@@ -1,6 +1,6 @@
-# A wave does not wait for its slowest tenth
+# Each cell goes at its own pace
 
-**Decision.** Going forward without a soak, the next wave begins when nine in ten hosts of this one are done. A host waits only for the stragglers that share a group with it.
+**Decision.** Once the canary has passed, and without a soak, a host waits only for its peers of earlier waves. At first a wave only left its slowest tenth behind, which the first sections describe. [The last ones](#no-wave-waits-at-all) say what replaced that.
 **Holds:** yes.
 **Code:** `fleet/crew.go`.
 
@@ -37,3 +37,33 @@ A soak is the operator's wish to see a whole wave at work, so it leaves none beh
   On the full host of [the other entry](one-reading-of-a-large-host.md), the kernel's time for 100 MB of restore fell from 0.17 s to 0.09, and the restart took 14 and 20 s in place of 17. Comparing took 3 and 5 s there, as before, since its peers are quick.
 
 With only the second reading gone, the thirty machines went forward in 566 s. Half of a wave was done after 55 s, and its last host after 60 to 122. Their waves have six hosts, and so leave none behind.
+
+## No wave waits at all
+
+A wave of six leaves nobody behind, so the run of thirty gained nothing. Two of its waves ended with a host that had lost a third of its time. At 600 hosts, nine tenths of each wave still waited for the slowest of them.
+
+The next wave is now claimed as soon as any later host has no unfinished peer. That is the first option above, and its two objections are met like this:
+
+- **The checks between waves** belong to the turns. Each host first looks for crashes among all that were rolled, as it did within a wave. One that has waited for a peer also ends the period of the check for worse service, if that is due.
+- **A build can reach a whole cell early.** That stays true. But the canary has passed by then, and each group is compared at each of its hosts' turns, whatever the other cells do. An operator who wants to see a whole zone at work has `--soak`.
+
+It now also holds for going back and for a rolling restart. A wave still ends before the next if it has a canary, or a host on which a program has failed or was caught, and with `--limit 1` or `--hosts`. While a dead host waits to be replaced, waves do not overlap either, since replicas move only between them.
+
+Two things had to change for a rerun. A host that has failed stays in the claim, where another cell's heartbeat would have dropped it. And the hosts that were in hand go first by themselves, and not with the rest of their zones: after two interruptions, a zone can hold an untouched peer of a host that is half done.
+I first let any free host open the next wave. A spare has no peers, so all waves were claimed at once, and status showed the last from the start.
+
+## Each change alone
+
+Fifteen real hosts of this tree's v1, in five cells of three, with 60 MB of values each and 600 requests a second. The stores were in memory, and the hosts shared three cores of a machine whose load was 150 to 900. Hosts 1 and 8 ran for 8 ms in every 58 (`limits/starve.py`).
+The driver had a switch for each change, and the five took turns, three times. No answer was wrong. These are seconds.
+
+| forward | the canary is done | half of the hosts | all |
+|---|---|---|---|
+| none | 22.6, 21.9, 16.2 | 27.6, 27.9, 23.0 | 37.4, 37.5, 33.7 |
+| cells at their own pace | 23.5, 17.7, 19.9 | 27.9, 23.1, 24.3 | 38.5, 31.7, 34.1 |
+| [snapshots from the start](snapshots-ahead.md) | 20.1, 18.5, 17.6 | 24.3, 24.2, 23.7 | 32.1, 32.6, 32.4 |
+| the first to finish is the canary | 7.5, 9.5, 8.3 | 23.6, 22.0, 22.8 | 32.5, 30.9, 31.6 |
+| all three | 9.1, 9.5, 8.0 | 17.1, 18.7, 16.2 | 27.4, 25.6, 26.4 |
+
+The canary's own time varies by 7 s, so compare what comes after it: 16.0 s with none, 14.4 with the pace, and 13.6 with the snapshots. Those two gains are near the noise.
+The pace cannot gain much by itself here, since only one slow host is left after the canary, and its cell needs all that time. It gains once the slow canary has joined a wave: 23.2 s became 17.6.
