@@ -24,8 +24,6 @@ type earlyRequests struct {
 type earlyReading struct {
 	begun bool
 	began time.Duration
-	// evicted means that the shared snapshots have left the page cache since it began.
-	evicted bool
 }
 
 // ReadEarly begins the reading that a switch to the second backend needs, if that is the named one. It is paced, and

@@ -389,11 +389,9 @@ func (m *mirror) leaveMemory() error {
 func (m *mirror) readsShared() bool { return m.requested || m.approach.pending || m.early.begun }
 
 // evict drops the second backend's files from the page cache. Shared snapshot files stay, unless they are to be read.
-// They leave only once for an early reading, so that the restart after the switch may still find them there.
 func (m *mirror) evict() error {
 	dir := m.place.Dir(m.s.options.Dir)
-	if m.cached = false; m.readsShared() && !m.early.evicted {
-		m.early.evicted = m.early.begun
+	if m.cached = false; m.readsShared() {
 		return disk.EvictAll(m.s.fs, dir)
 	}
 	return disk.EvictUnshared(m.s.fs, dir)
