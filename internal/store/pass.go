@@ -82,6 +82,7 @@ type session struct {
 	stride            int              // how much this step may read
 	spent, passBytes  int              // read in this step, and in this pass
 	entries, entrySum int64
+	chunkBuffer       []byte // which verifyChunk reads into
 
 	phase phase
 	todo  []backend.GroupID

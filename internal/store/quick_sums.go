@@ -142,16 +142,28 @@ func (s *Store) beginCheck(id backend.BlobID, header *backend.Snapshot) *snapsho
 	return c
 }
 
-// finish reports whether the bytes that were added are the snapshot's. index is the snapshot's, for the error.
-func (c *snapshotCheck) finish(index uint64) error {
-	switch got := c.pair(); {
+// matches reports whether the bytes that were added are the snapshot's, and brings the cache up to date.
+func (c *snapshotCheck) matches() bool {
+	got := c.pair()
+	switch {
 	case c.sha == nil && got.quick != c.want.quick:
 		c.s.keepSums(c.id, sumPair{})
-		return errWrongQuickSum
+		return false
 	case c.sha != nil && got.sha != c.want.sha:
-		return c.s.wrongSum(c.id, index)
+		return false
 	case c.sha != nil && c.quick != nil:
 		c.s.keepSums(c.id, got)
 	}
-	return nil
+	return true
+}
+
+// finish is matches for a restore, and reports damage. index is the snapshot's, for the error.
+func (c *snapshotCheck) finish(index uint64) error {
+	switch {
+	case c.matches():
+		return nil
+	case c.sha == nil:
+		return errWrongQuickSum
+	}
+	return c.s.wrongSum(c.id, index)
 }

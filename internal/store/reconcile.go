@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"fmt"
-	"hash"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -51,11 +50,11 @@ type shadow struct {
 type shadowBlob struct {
 	id              backend.BlobID
 	chunks, checked int
-	sum             hash.Hash // of the checked chunks
+	sum             *snapshotCheck // of the checked chunks
 	// copied counts the chunks that have been read from the primary backend since the second backend was opened.
 	copied int
-	// linked means that both backends are known to have the same file.
-	linked bool
+	// linked means that both backends are known to have the same file. wantsSHA means that it has failed its quick sum.
+	linked, wantsSHA bool
 }
 
 func (c *shadow) wantChunks() int {

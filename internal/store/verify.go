@@ -99,8 +99,8 @@ func (m *mirror) verifyChunk(c *shadow) error {
 		return nil
 	}
 	readBoth := b.copied < c.wantChunks() && !b.linked
-	chunk, err := readMirrorChunk(m, b.id, b.checked)
-	if err != nil {
+	chunk, err := m.chunkInto(b.id, b.checked, &m.chunkBuffer)
+	if err = unreadableChunk(b.id, b.checked, err); err != nil {
 		// Damage to a file that both backends share counts as the primary's, and the replica's repair replaces it in
 		// both.
 		_, damage := m.readAuthorityChunk(b.id, b.checked)
@@ -122,21 +122,35 @@ func (m *mirror) verifyChunk(c *shadow) error {
 		}
 	}
 	if b.checked == 0 {
-		b.sum = sha256.New()
+		b.sum = m.beginCheck(c)
 	}
 	for piece := range slices.Chunk(chunk, pieceBytes) {
 		m.yield()
-		b.sum.Write(piece)
+		b.sum.add(piece)
 	}
 	m.tally.verifiedBytes += int64(len(chunk))
 	switch b.checked++; {
-	case b.checked < c.wantChunks() || bytes.Equal(b.sum.Sum(nil), c.want.state.Snapshot.Sum[:]):
+	case b.checked < c.wantChunks() || b.sum.matches():
+		return nil
+	case b.sum.sha == nil: // Only the SHA-256 gives a verdict, and the next reading takes that.
+		b.checked, b.wantsSHA = 0, true
+		m.evictBlob(b.id)
 		return nil
 	case readBoth || b.linked:
 		return mismatchIn(c.group, "snapshot: in both backends its bytes fail the SHA-256 in its header")
 	}
 	b.checked, b.copied = 0, 0
 	return nil
+}
+
+// beginCheck begins the checksum of a group's snapshot. A shared file that is read for a switch is checked as a restore
+// would check it, by its quick sum if that is known (quick_sums.go). Anything else gets its SHA-256.
+func (m *mirror) beginCheck(c *shadow) *snapshotCheck {
+	header := &c.want.state.Snapshot
+	if c.blob.linked && !c.blob.wantsSHA && !m.requested {
+		return m.s.beginCheck(c.blob.id, header)
+	}
+	return &snapshotCheck{snapshotSums: snapshotSums{sha: sha256.New()}, want: sumPair{sha: header.Sum}}
 }
 
 // verifyRecords checks that the second backend reads back the records that it was given, and no others.
@@ -248,10 +262,15 @@ func compareEntries(mirror backend.Source, g backend.GroupID, ours digest) error
 
 func readMirrorChunk(mirror backend.Source, id backend.BlobID, n int) ([]byte, error) {
 	chunk, err := mirror.Chunk(id, n)
-	if err != nil {
-		return nil, unlessPassing(err, mismatchIn(id.Group, "snapshot bytes from %d cannot be read: %v", n*backend.ChunkBytes, err))
+	return chunk, unreadableChunk(id, n, err)
+}
+
+// unreadableChunk turns the error of reading a chunk from the second backend, if there is one, into a mismatch.
+func unreadableChunk(id backend.BlobID, n int, err error) error {
+	if err == nil {
+		return nil
 	}
-	return chunk, nil
+	return unlessPassing(err, mismatchIn(id.Group, "snapshot bytes from %d cannot be read: %v", n*backend.ChunkBytes, err))
 }
 
 func compareChunks(id backend.BlobID, n int, ours, theirs []byte) error {
