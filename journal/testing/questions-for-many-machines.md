@@ -97,3 +97,17 @@ The hosts change their rule together every 16 s, so that all rules meet the same
 | the chosen rule and the cuts, beside 0.1.0 and the floor | the same | 13 | 20 | 4.5 |
 
 [It is better](../design/the-core-at-rest.md), and the time that threads wait for a processor shows when. The two runs took 25 and 18 minutes, and 9.8 core-hours. The second had a generator of four cores, since the first one's was starved at times.
+
+## Fifth: which of the gains in a rollout's speed hold when each host has one busy core?
+
+One machine cannot say, for the reasons of the third question: it has idle cores, one disk, and no stolen time. The scenario and the size are the third's, so that the tables can be set side by side, with two differences.
+No machine is left out for being slow. And the two dead hosts stay dead through the blackout, in place of one that is retired and one that is lost in it.
+
+Hosts of a released version cannot get the changes that are made to hosts. So two fleets run at the same time: one begins on the real v1 of 23a0a9ec, and one on this tree's.
+
+| | machines | cores | minutes | core-hours |
+|---|---|---|---|---|
+| hosts that hold replicas; dead hosts | 60; 4 | 60; 4 | 35; 5 | 35.3 |
+| generators | 2 | 8 | 35 | 4.7 |
+| operators | 2 | 2 | 35 | 1.2 |
+| all | 68 | 74 | | 41, of 990 that are left |
