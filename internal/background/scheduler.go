@@ -36,6 +36,8 @@ const (
 	Normal Priority = iota
 	// Urgent work holds up requests. It runs at full speed.
 	Urgent
+	// Leading is only for the restore of a replica that leads, or soon will. Every request of its group waits for it.
+	Leading
 	priorities
 )
 
@@ -80,8 +82,8 @@ type queue struct {
 	waiting []*Client // in the order that they asked
 	// sweeps counts the sweeps that have found work here since a piece of it last ended.
 	sweeps int
-	// ahead, unless nil, is a queue to which this one gives way: the two together run no more than shared pieces of work,
-	// unless those are all that queue's.
+	// ahead, unless nil, is a queue to which this one gives way. While that has work, this one begins a piece only if the
+	// two then run no more than shared pieces.
 	ahead  *queue
 	shared int
 }
@@ -91,8 +93,10 @@ type queue struct {
 const mostSweepsAhead = 8
 
 func (q *queue) open() bool {
-	if a := q.ahead; a != nil && a.sweeps < mostSweepsAhead && len(q.inside)+min(len(a.inside)+len(a.waiting), a.places) >= q.shared {
-		return false
+	if a := q.ahead; a != nil && a.sweeps < mostSweepsAhead {
+		if busy := min(len(a.inside)+len(a.waiting), a.places); busy > 0 && len(q.inside)+busy >= q.shared {
+			return false
+		}
 	}
 	return len(q.inside) < q.places
 }
@@ -123,10 +127,13 @@ func (s *Scheduler) Resize(replicas, cores int) {
 		s.queues[kind][Normal].places = max(normal[kind], least[kind])
 		s.queues[kind][Urgent].places = max(4*cores, least[kind])
 	}
-	// A group serves once its leader is restored, so the other restores take only what the urgent ones leave of the
+	// A group serves once its leader is restored, so the other restores take only what the leaders' leave of the
 	// processors. It takes two restores to keep a core busy, since each also waits for the disk.
-	followers := &s.queues[Restore][Normal]
-	followers.ahead, followers.shared = &s.queues[Restore][Urgent], 2*max(cores, least[Restore])
+	restores := &s.queues[Restore]
+	restores[Leading].places = restores[Urgent].places
+	for priority := range Leading {
+		restores[priority].ahead, restores[priority].shared = &restores[Leading], 2*max(cores, least[Restore])
+	}
 }
 
 // Enter returns a permit for the client to run one piece of work. If none is free, it queues the client and returns
@@ -149,7 +156,7 @@ func (s *Scheduler) Enter(c *Client, kind Kind, priority Priority) *Place {
 
 // CallNext wakes the first client of each queue that has room, the urgent ones first.
 func (s *Scheduler) CallNext() {
-	for _, priority := range [...]Priority{Urgent, Normal} {
+	for _, priority := range [...]Priority{Leading, Urgent, Normal} {
 		for kind := range kinds {
 			if q := &s.queues[kind][priority]; len(q.waiting) > 0 && q.open() {
 				c := q.waiting[0]

@@ -109,26 +109,31 @@ func TestAStateMachineThatIsStuckLosesItsPlaceAndOneThatWorksKeepsIt(t *testing.
 	}
 }
 
-func TestOtherRestoresTakeOnlyWhatTheUrgentOnesLeave(t *testing.T) {
-	r := newRig()
-	leaders, follower := r.fill(Restore, Urgent), r.client(1)
-	if r.Enter(follower, Restore, Normal) != nil {
-		t.Fatal("a follower is restored beside four leaders")
-	}
-	leaders[0].Leave()
-	leaders[1].Leave()
-	r.wantWoken(t)
-	leaders[2].Leave()
-	r.wantWoken(t, 1)
-	if r.Enter(follower, Restore, Normal) == nil || r.Enter(r.client(2), Restore, Normal) != nil {
-		t.Fatal("one follower, and no more, should be restored beside the last leader")
+// A service may ask every replica something as it starts, so followers' restores are often urgent too.
+func TestOtherRestoresTakeOnlyWhatTheLeadersLeave(t *testing.T) {
+	for priority := range Leading {
+		r := newRig()
+		leaders, follower := r.fill(Restore, Leading), r.client(1)
+		if r.Enter(follower, Restore, priority) != nil {
+			t.Fatal("a follower is restored beside four leaders")
+		}
+		leaders[0].Leave()
+		leaders[1].Leave()
+		r.wantWoken(t)
+		leaders[2].Leave()
+		r.wantWoken(t, 1)
+		if r.Enter(follower, Restore, priority) == nil || r.Enter(r.client(2), Restore, priority) != nil {
+			t.Fatal("one follower, and no more, should be restored beside the last leader")
+		}
+		leaders[3].Leave()
+		r.wantWoken(t, 2)
 	}
 }
 
-func TestUrgentRestoresThatHangOrCrawlDoNotStarveTheOthers(t *testing.T) {
+func TestLeadersRestoresThatHangOrCrawlDoNotStarveTheOthers(t *testing.T) {
 	for crawl, sweeps := range map[bool]int{false: 2, true: mostSweepsAhead} {
 		r := newRig()
-		leaders := r.fill(Restore, Urgent)
+		leaders := r.fill(Restore, Leading)
 		r.Enter(r.client(1), Restore, Normal)
 		for range sweeps {
 			r.wantWoken(t)
