@@ -3,7 +3,6 @@ package disk
 import (
 	"os"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,11 +11,6 @@ import (
 // read_ahead_kb, which on many machines is 8 MiB. That defeats any pacing, and the log's next sync waits behind all of
 // it. So the kernel's read-ahead is turned off, and this smaller amount is requested explicitly.
 const readAheadBytes = 256 << 10
-
-// quickRead is the time within which a disk must have read a piece for the next to be larger. A request costs the
-// processor as much as 100 KiB do, and on such a disk the larger one holds up the log no longer than the smaller does at
-// 100 MiB/s.
-const quickRead = 800 * time.Microsecond
 
 // missCounts decides which reads that miss the cache are worth reading ahead of. One group's entries
 // lie far apart in a log that all groups share, and to read ahead of each would read the whole log.
@@ -80,17 +74,8 @@ func (f *osFile) readDirect(p []byte, offset int64) (done int) {
 		return done
 	}
 	defer direct.Close()
-	for piece := readAheadBytes; done < to; {
-		began := time.Now()
-		n, err := direct.ReadAt(p[done:min(to, done+piece)], offset+int64(done))
-		if done += n; err != nil {
-			break
-		}
-		if piece = readAheadBytes; time.Since(began) < quickRead {
-			piece = 3 * readAheadBytes
-		}
-	}
-	return done
+	n, _ := inPieces(p[from:to], offset+int64(from), readAheadBytes, direct.ReadAt)
+	return from + n
 }
 
 // readCached reads what the page cache has at an offset.
