@@ -43,9 +43,6 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	}
 	if err == nil {
 		j.changedBuild, j.startedAt = j.report.identity() != formerBuild, time.Now()
-		if j.changedBuild && j.course.action == actionForward && !j.NoCompare {
-			j.compareEarly(ctx)
-		}
 		err = j.awaitCaughtUp(ctx)
 	}
 	if before := j.spared.reports[j.id]; err == nil && j.changedBuild && before != nil {

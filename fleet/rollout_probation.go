@@ -213,11 +213,7 @@ func (j *hostJob) compareWhileOld(ctx context.Context) error {
 // canary) again after its observation period. Every host is a canary until one has passed.
 func (j *hostJob) compareUnderTraffic(ctx context.Context) (matching, error) {
 	began := time.Now()
-	if j.early == nil {
-		j.compareEarly(ctx)
-	}
-	m, err := j.early()
-	j.early = nil
+	m, err := j.compareAndHalt(ctx)
 	switch {
 	case err != nil || j.id != j.canary && j.proven.Load() || len(m.settled) == 0:
 		return m, err
@@ -233,20 +229,6 @@ func (j *hostJob) compareUnderTraffic(ctx context.Context) (matching, error) {
 		return m, err
 	}
 	return j.compareAndHalt(ctx)
-}
-
-// compareEarly begins to compare the host's replicas, each as soon as it is loaded, and sets j.early.
-func (j *hostJob) compareEarly(ctx context.Context) {
-	j.early = sync.OnceValues(func() (matching, error) {
-		for start := time.Now(); time.Since(start) < j.patience; _ = sleep(ctx, 50*time.Millisecond) { // A replica that knows no leader would be skipped.
-			s := j.look(ctx)
-			if !slices.ContainsFunc(j.held, func(p Placement) bool { own := s.adrift(j.id, p.Group); return own != nil && own.Leader == 0 }) {
-				break
-			}
-		}
-		return j.compareAndHalt(ctx)
-	})
-	go j.early() //nolint:errcheck // compareUnderTraffic takes the result
 }
 
 // compareAndHalt compares the host's replicas, and returns an error if any differ, or if a comparison cannot decide.
