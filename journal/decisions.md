@@ -3,6 +3,8 @@
 One file for each decision: the problem, the options with their figures, what failed, and the wrong guesses.
 
 **Since 0.1.0**
+- [A comparison's first look is cheap](design/quick-comparisons.md)
+- [Loading a host's state](design/loading.md)
 - [A backup at one moment](design/a-backup-at-one-moment.md)
 - [Which program may apply an archive's log](design/archive-programs.md)
 - [The hosts carry the agreed time](design/carried-time.md)

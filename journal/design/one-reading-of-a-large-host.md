@@ -36,7 +36,7 @@ During the restore the core was busy for 70% of the time, over a third of that i
 | Order the migration before the host has caught up | It would have to be called off for a release that never does, and its pass would race the restores for the same files. |
 | **The driver says which start it has made for this switch** | Chosen. The rollout was asked for before that start, so the rule stands. The reading is older than the order by the time of one catch-up, which is less than a paced pass took. |
 
-A start on probation empties the page cache of each snapshot before it restores it, so the bytes come from the device. The restore checks each chunk's checksum and the SHA-256, as the pass does.
+A start on probation empties the page cache of each snapshot before it restores it, so the bytes come from the device. The restore checks each chunk's checksum and the SHA-256, as the pass does, or [a quick sum that was kept beside it](loading.md).
 A restore counts once, for a file that both backends name, and not after any further command such as a pause. Snapshots of one chunk are left out, since a dense host would open 100,000 files once more for nothing.
 
 ## Going back still reads twice
