@@ -242,7 +242,7 @@ func (p *Policy) compareCosts(v *View) (best *Member) {
 		// follower's speed.
 		work := max(r.cost.Work, p.processorWait()*time.Duration(r.cost.Slowness)/slowness)
 		distance := r.cost.distance()
-		if p.strains.at != 0 && !clock.Elapsed(comparingTime, p.strains.at) { // Echoes queue on a full link too, as they would on the next leader's.
+		if p.writesQueue() { // Echoes queue on a full link too, as they would on the next leader's.
 			distance = max(distance, own.distance())
 		}
 		theirs := distance + work + noticeable/2

@@ -78,15 +78,11 @@ func (p *Policy) lags(v *View) bool {
 		patience = ticks.Timeout + ticks.Patience
 	}
 	diskPatience := patience
-	if p.clock.Now < p.backlogUntil && v.Group.strain.current(p.clock) != 0 { // The quorum is no quicker, or writes would not queue.
+	if p.writesQueue() { // The quorum is no quicker, or writes would not queue.
 		diskPatience = backlogLagTime
 	}
 	return pace.machine.isLost(p, v.Applied, patience) || pace.disk.isLost(p, v.Synced, diskPatience)
 }
-
-// NoteDiskBacklog tells the policy that this host's disk has a backlog of writes, so a lag does not prove that it is
-// slower than other hosts' disks.
-func (p *Policy) NoteDiskBacklog() { p.backlogUntil = p.clock.In(ticks.Timeout) }
 
 // hasVoterFitterThan reports whether another voter answers, and has a better fitness than limit. A voter that is behind
 // counts too, since it may be waiting for entries that the leader's disk is slow to read.

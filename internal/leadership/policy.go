@@ -40,8 +40,6 @@ type Policy struct {
 
 	// leaving means that this host wants to transfer its leaderships to other hosts.
 	leaving bool
-	// backlogUntil is one election timeout after the disk last had a backlog of writes.
-	backlogUntil time.Duration
 	// late is the total time by which the event loop's iterations have started late, which shows a busy or starved
 	// processor.
 	late time.Duration

@@ -48,6 +48,11 @@ func (p *Policy) Strained(g *Group, bytes int) {
 // NoteQueue tells the policy that writes take much longer than their round trip, and so are queueing.
 func (p *Policy) NoteQueue() { p.strains.here++ }
 
+// writesQueue reports whether the writes of any of this host's groups have queued within the last election timeout.
+func (p *Policy) writesQueue() bool {
+	return p.strains.at != 0 && !p.clock.Elapsed(ticks.Timeout, p.strains.at)
+}
+
 // NoteFollowerStrain counts the queueing that a follower reports, if any, as queueing of the leader's own writes.
 func (p *Policy) NoteFollowerStrain(g *Group, r Report) {
 	if r.BytesInFlight != 0 {

@@ -21,7 +21,7 @@ const (
 	// echoPeriod is the time within which returning pings count as one sample of the round-trip time. Pings that a
 	// stall has delayed return together, and so do not raise the estimate.
 	echoPeriod = ticks.Beat / 2
-	// backlogLagTime is how long a leader's disk may lag behind a follower's while it has a backlog of writes.
+	// backlogLagTime is how long a leader's disk may lag behind a follower's while its host's writes queue.
 	backlogLagTime = 2 * ticks.Timeout
 	// comparingTime is how long the latency that a follower would add as leader must stay under half of the leader's
 	// before a transfer. The leader asks for that figure every askingGap meanwhile.

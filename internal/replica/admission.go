@@ -113,10 +113,10 @@ func (r *replica) shed() {
 	if s.host.Policy.NoteQueue(); s.wall.Elapsed(raft.Beat, r.held[0].arrivedAt) {
 		r.node.Strained(r.onTheirWay()) // The leader's links may be slow.
 	}
-	limit := r.backlog + r.distance + s.pace(raft.QueueTime)
+	limit, movedAt := r.backlog+r.distance+s.pace(raft.QueueTime), r.lastMoved()
 	r.held = slices.DeleteFunc(r.held, func(p *Proposal) bool {
 		waits := p.overdue || s.wall.Now-p.arrivedAt < limit
-		if p.ambiguous || s.movedAt <= p.arrivedAt || waits && r.hasTimeFor(p) {
+		if p.ambiguous || movedAt <= p.arrivedAt || waits && r.hasTimeFor(p) {
 			return false
 		}
 		r.backlog = 0
@@ -125,6 +125,17 @@ func (r *replica) shed() {
 		p.fail(ErrBusy)
 		return true
 	})
+}
+
+// lastMoved returns when a write last got through that this replica's writes may have queued behind.
+func (r *replica) lastMoved() time.Duration {
+	p := r.shard.route(r.leader)[large].pool
+	p.lock()
+	defer p.unlock()
+	if p.landedFor == r.shard {
+		return r.shard.movedAt
+	}
+	return max(r.shard.movedAt, p.landedAt)
 }
 
 // hasTimeFor reports whether a write that was sent now would finish before its caller's deadline.

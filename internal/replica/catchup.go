@@ -57,6 +57,9 @@ func (r *replica) loadForFollowers() {
 func (r *replica) receiveAppend(m *raft.Message) {
 	if m.Token != raft.Background {
 		r.owedBytes = 0 // a write waits for this replica after all
+		if s := r.shard; len(m.Entries) > 0 && s.classOf(len(m.Entries[0].Data)) == large {
+			s.followsLargeUntil = s.wall.In(raft.Timeout)
+		}
 	} else if bytes := raft.SizeOf(m.Entries); bytes > r.trifleBytes() {
 		r.owedBytes += bytes
 	}

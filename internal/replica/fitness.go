@@ -46,7 +46,6 @@ func (s *Shard) judgeFitness() {
 	patience := raft.Patience
 	if s.diskQueuesFor(raft.SlowDisk) && !s.diskBehind() { // The disk may only be overloaded, as any other would be.
 		patience = raft.QuietTime
-		h.Policy.NoteDiskBacklog()
 	}
 	copying := s.store.Copying()
 	switch {

@@ -15,7 +15,7 @@ import (
 // get through a flood of large ones. A write must fit three windows (window.go):
 //
 //   - The groups of a shard share disks, links and processors, so the flows of a class take turns at a shared window of
-//     bytes that are not yet committed.
+//     bytes that are not yet committed. For large writes, all of a host's shards share it (pool.go).
 //   - A group may be slower than its neighbours, so the flow has its own window of bytes, with twice the target time.
 //   - If this host leads the group, the flow has a window of entries that are not yet applied.
 
@@ -80,13 +80,11 @@ type route [classes]sharedWindow
 // sharedWindow is a limit on the bytes in flight that several groups take turns to use, for their writes of one size
 // class.
 type sharedWindow struct {
-	window
+	*pool
 	class class
 	// distance is the network time of a write of the group that last asked for room.
 	distance time.Duration
-	// inTurn is the value of sent after the last write that waited for its turn, and did not overtake the queue.
-	inTurn  int
-	waiting []*flow
+	waiting  []*flow
 	// turn identifies the group whose writes have just been taken from waiting, and may be sent now.
 	turn *flow
 }
@@ -97,6 +95,7 @@ type windows struct {
 	// would hide an overload of the processor.
 	wall   ticks.Clock
 	routes map[backend.HostID]*route
+	pools  *Pools
 	// contended lists the shared limits on bytes in flight for which some group's writes are waiting.
 	contended []*sharedWindow
 	// turns counts the writes that were sent.
@@ -106,6 +105,9 @@ type windows struct {
 	bursts [classes]float64
 	// movedAt is when a write of any group last got through.
 	movedAt time.Duration
+	// followsLargeUntil is an election timeout after another leader last sent this shard a large write. This shard's own
+	// writes may then queue behind that leader's, at the disks and links that they share.
+	followsLargeUntil time.Duration
 	// classBytes divides the shard's pendingBytes by size class.
 	classBytes [classes]int
 }
@@ -113,7 +115,7 @@ type windows struct {
 func (s *Shard) route(leader backend.HostID) *route {
 	way := s.routes[leader]
 	if way == nil {
-		way = &route{{class: small}, {class: medium}, {class: large}}
+		way = &route{{pool: new(pool), class: small}, {pool: new(pool), class: medium}, {pool: s.pools.of(leader), class: large}}
 		s.routes[leader] = way
 	}
 	return way
@@ -130,10 +132,18 @@ func (s *Shard) pace(t raft.Ticks) time.Duration {
 // follows only its own groups' commits, and does not see what other leaders send to this host. The disk does, so while
 // the disk has a long queue, only small writes are admitted.
 func (s *Shard) hasWindow(w *sharedWindow) bool {
+	w.lock()
+	defer w.unlock()
+	return s.isOpen(w)
+}
+
+// isOpen is hasWindow for a caller that has locked the window.
+func (s *Shard) isOpen(w *sharedWindow) bool {
 	if s.wall.Elapsed(raft.QuietTime, w.movedAt) {
 		w.finished = w.sent
 	}
-	return w.hasRoom(&s.wall, s.host.Limits.WindowBytes, w.distance) && (w.class == small || !s.diskQueuesFor(raft.Timeout))
+	return w.hasRoom(&s.wall, s.host.Limits.WindowBytes, w.distance) && (len(w.line) == 0 || w.line[0] == s) &&
+		(w.class == small || !s.diskQueuesFor(raft.Timeout))
 }
 
 // maySend is hasWindow, but also limits one iteration of the event loop to the writes that get through in a tenth of an
@@ -175,24 +185,29 @@ func (r *replica) takeOff(p *Proposal) (_ flight, ok bool) {
 	// A group with no write of this size class in flight may overtake the queue by a few bytes, since the other groups
 	// may be slow for reasons of their own. A write that has been sent before may overtake too: it has had its turn,
 	// and can no longer be refused.
-	inTurn := s.maySend(w) && (len(w.waiting) == 0 || w.turn == f)
+	w.lock()
+	inTurn := s.isOpen(w) && s.bursts[f.class] <= 1 && (len(w.waiting) == 0 || w.turn == f)
 	overtakes := f.window.inFlight() == 0 && w.sent+p.bytes <= max(w.inTurn, w.finished)+s.host.Limits.OvertakeBytes
 	if inTurn {
 		w.inTurn = w.sent + p.bytes
 	} else if !overtakes && !p.repeated && !p.ambiguous {
+		w.unlock()
 		f.waitFor(w)
 		return flight{}, false
 	}
+	s.bursts[f.class] += float64(p.bytes) / float64(max(w.perBeat(c), s.host.Limits.WindowBytes))
+	inShared := w.enter(c, p.bytes, r.distance)
+	w.unlock()
 	s.turns++
 	f.waits, f.lastTurn = false, s.turns
-	s.bursts[f.class] += float64(p.bytes) / float64(max(w.perBeat(c), s.host.Limits.WindowBytes))
 	if r.node.Leads() && max(r.distance, f.window.shown.took) > s.host.Span(raft.Noticeable) {
 		r.node.TimeTrips(raft.Timeout) // A leader that is far from its quorum may give way to a nearer one.
 	}
-	if w.inFlight() == 0 {
-		r.timeDistance() // An echo that is sent now waits behind no write.
+	if inShared.alone && r.timedAt != s.host.Beats {
+		r.timedAt = s.host.Beats
+		r.node.SendEchoes(func() time.Duration { return s.queuedBesides(w) }) // This echo waits behind no write of that window.
 	}
-	return flight{f, w, r.aim(), f.window.enter(c, p.bytes, r.distance), w.enter(c, p.bytes, r.distance)}, true
+	return flight{f, w, r.aim(), f.window.enter(c, p.bytes, r.distance), inShared}, true
 }
 
 // aim returns the target for how long the replica's writes are in flight under overload. It is at least twice their
@@ -205,22 +220,19 @@ func (r *replica) aim() time.Duration {
 	return max(r.shard.pace(aim), 2*r.distance)
 }
 
-// timeDistance pings the replica's peers to measure the network time of its writes, at most once per slow timer tick.
-func (r *replica) timeDistance() {
-	if s := r.shard; r.timedAt != s.host.Beats {
-		r.timedAt = s.host.Beats
-		r.node.SendEchoes(s.queued)
-	}
-}
-
 // queued returns how long it may take to work off all the writes that the event loop has in flight. It ignores the
 // first Limits.WindowBytes for each host and size class. A light load measures only a low rate, and would otherwise
 // always seem to queue for a whole round trip.
-func (s *Shard) queued() (total time.Duration) {
+func (s *Shard) queued() time.Duration { return s.queuedBesides(nil) }
+
+func (s *Shard) queuedBesides(other *sharedWindow) (total time.Duration) {
 	for _, way := range s.routes {
 		for c := range way {
-			w := &way[c]
-			total += w.timeFor(&s.wall, max(w.inFlight()-s.host.Limits.WindowBytes, 0), w.distance)
+			if w := &way[c]; w != other {
+				w.lock()
+				total += w.timeFor(&s.wall, max(w.inFlight()-s.host.Limits.WindowBytes, 0), w.distance)
+				w.unlock()
+			}
 		}
 	}
 	return total
@@ -241,7 +253,9 @@ func (r *replica) inFlight() (bytes int) {
 func (r *replica) onTheirWay() (bytes int) {
 	if way := r.shard.routes[r.leader]; way != nil {
 		for c := range way {
+			way[c].lock()
 			bytes += way[c].inFlight()
+			way[c].unlock()
 		}
 	}
 	return max(bytes, r.inFlight())
@@ -256,11 +270,11 @@ func (r *replica) land(f *flight, gotThrough bool) {
 	case gotThrough:
 		const mayHaveQueued = true // A forwarded write may have queued at the leader.
 		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class, mayHaveQueued)
-		f.shared.leave(c, &f.inShared, f.aim, f.flow.class, mayHaveQueued)
+		r.shard.land(f, true, mayHaveQueued)
 		r.shard.movedAt = c.Now
 	default:
 		f.flow.window.drop(c, &f.inFlow)
-		f.shared.drop(c, &f.inShared)
+		r.shard.land(f, false, false)
 	}
 	*f = flight{}
 }
@@ -284,7 +298,7 @@ func (f *flow) waitFor(w *sharedWindow) {
 // want to campaign or wake, and bootstraps.
 func (s *Shard) callWaiting() {
 	for i := 0; i < len(s.contended); {
-		w := s.contended[i]
+		w, turns := s.contended[i], s.turns
 		for len(w.waiting) > 0 && s.maySend(w) {
 			f := w.waiting[0]
 			if w.waiting = dropFront(w.waiting, 1); f.waitsFor == w {
@@ -293,7 +307,7 @@ func (s *Shard) callWaiting() {
 				w.turn = nil
 			}
 		}
-		if len(w.waiting) > 0 {
+		if w.lineUp(s, len(w.waiting) > 0, s.turns > turns); len(w.waiting) > 0 {
 			i++
 		} else {
 			s.contended = slices.Delete(s.contended, i, i+1)
@@ -340,17 +354,17 @@ func (r *replica) landLogged() {
 	if len(l.flights) == 0 {
 		return
 	}
-	overloaded := r.shard.isOverloaded()
+	mayHaveQueued := r.shard.isOverloaded() || c.Now < r.shard.followsLargeUntil
 	for ; l.committed < len(l.flights) && l.flights[l.committed].index <= r.node.Commit(); l.committed++ {
 		f := &l.flights[l.committed]
-		f.shared.leave(c, &f.inShared, f.aim, f.flow.class, overloaded)
+		r.shard.land(&f.flight, true, mayHaveQueued)
 		f.inMachine.since = c.Now
 	}
 	n, applied, aim := 0, r.node.FurthestApplied(), r.shard.pace(raft.ApplyTime)
 	for ; n < l.committed && l.flights[n].index <= applied; n++ {
 		f := &l.flights[n]
-		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class, overloaded)
-		f.flow.machine.leave(c, &f.inMachine, aim, f.flow.class, overloaded)
+		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class, mayHaveQueued)
+		f.flow.machine.leave(c, &f.inMachine, aim, f.flow.class, mayHaveQueued)
 		r.shard.movedAt = c.Now
 	}
 	l.flights, l.committed = dropFront(l.flights, n), l.committed-n

@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,18 +11,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// The case that this leaves out is expected to fail.
-func TestOverloadOfSeveralShardsFinishesWhatItAdmitsUnlessEachWriteTakesATimeout(t *testing.T) {
-	overloadShards(t, false)
-}
-
 // All shards of a host share its links, which carry about 900 KiB a second. Eight groups with one leader are offered three times that.
-func overloadShards(t *testing.T, everyCase bool) {
+func TestOverloadOfSeveralShardsFinishesWhatItAdmits(t *testing.T) {
 	for _, shards := range []int{1, 4} {
 		for _, size := range []int{200 << 10, 900 << 10} {
-			if !everyCase && shards == 4 && size == 900<<10 {
-				continue
-			}
 			t.Run(fmt.Sprintf("%d shards, %d bytes", shards, size), func(t *testing.T) {
 				t.Parallel()
 				testenv.Run(t, func(t *testing.T) {
@@ -51,4 +44,49 @@ func overloadShards(t *testing.T, everyCase bool) {
 			})
 		}
 	}
+}
+
+// Each host leads a group on each of its four shards. The disks take about 900 KiB a second, and are offered three times that.
+func TestSmallPaymentsPassAFloodOfLargeWritesFromAllShardsAndLeaders(t *testing.T) {
+	t.Parallel()
+	testenv.RunOnFakeClock(t, func(t *testing.T) {
+		const groups, payments, size = 12, 400, 64 << 10
+		build := limitedBy("disk")
+		configure := build.Configure
+		build.Configure = func(c *afloat.Config) { configure(c); c.Shards = 4 }
+		c := startCluster(t, 3, build)
+		terms := func() (sum uint64) {
+			for id := range afloat.GroupID(groups) {
+				sum += statusOf(t, c.Leader(id+1)).Term
+			}
+			return sum
+		}
+		for id := range afloat.GroupID(groups) {
+			c.Create(id+1, "tally")
+			c.Eventually("the leaders are spread", func() bool { return c.Leader(id+1).Transfer(t.Context(), afloat.HostID(id%3+1)) == nil })
+		}
+		var flood, small outcomes
+		var late atomic.Int64
+		before, command := terms(), bytes.Repeat([]byte{'x'}, size)
+		for i := range payments {
+			time.Sleep(24 * time.Millisecond)
+			group, began := c.Host(afloat.HostID(i%3+1)).Group(afloat.GroupID(i/3%groups+1)), time.Now()
+			group.Submit(afloat.Request{Command: command}, flood.count)
+			group.Submit(afloat.Request{Command: []byte("x")}, func(result afloat.Result, err error) {
+				if time.Since(began) >= time.Second {
+					late.Add(1)
+				}
+				small.count(result, err)
+			})
+		}
+		c.Eventually("every write is answered", func() bool {
+			return flood.done.Load()+flood.busy.Load()+flood.other.Load()+small.done.Load()+small.busy.Load()+small.other.Load() == 2*payments
+		})
+		if small.done.Load() != payments || late.Load() > payments/100 || terms() != before {
+			t.Errorf("%d payments were done, and %d took an election timeout, with %d elections", small.done.Load(), late.Load(), terms()-before)
+		}
+		if flood.done.Load() < 90 || flood.other.Load() > 0 {
+			t.Errorf("of the flood, %d writes were done, and %d neither done nor refused", flood.done.Load(), flood.other.Load())
+		}
+	})
 }

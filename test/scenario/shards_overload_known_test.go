@@ -1,7 +1,0 @@
-//go:build known_failures
-
-package scenario
-
-import "testing"
-
-func TestOverloadOfSeveralShardsFinishesWhatItAdmits(t *testing.T) { overloadShards(t, true) }
