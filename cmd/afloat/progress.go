@@ -17,6 +17,27 @@ type progress struct {
 	asJSON bool
 	last   afloat.StorageStatus // the last one shown
 	shown  time.Time
+	// judged is the status as of judgedAt. outrun means that the work had grown faster than it was done until then.
+	judged   afloat.StorageStatus
+	judgedAt time.Time
+	outrun   bool
+}
+
+// judgingTime is longer than one period in which a host takes fewer writes so that its copy can catch up, with the
+// rest after it.
+const judgingTime = time.Minute
+
+// line is progressLine, but promises no end while the writes outrun the copy.
+func (p *progress) line(s afloat.StorageStatus, now time.Time) string {
+	if p.judged.TotalBytes == 0 || now.Sub(p.judgedAt) >= judgingTime {
+		p.outrun = p.judged.TotalBytes > 0 && s.TotalBytes-s.DoneBytes > p.judged.TotalBytes-p.judged.DoneBytes
+		p.judged, p.judgedAt = s, now
+	}
+	if !p.outrun || s.DoneBytes >= s.TotalBytes {
+		return progressLine(s)
+	}
+	s.BytesPerSecond = 0
+	return progressLine(s) + "  writes outrun it; lower the load"
 }
 
 func (p *progress) show(s afloat.StorageStatus) {
@@ -32,9 +53,9 @@ func (p *progress) show(s afloat.StorageStatus) {
 	case p.asJSON:
 		_ = json.NewEncoder(p.out).Encode(s) // a closed output must not stop the work
 	case live:
-		fmt.Fprint(p.out, "\r\x1b[K", progressLine(s))
+		fmt.Fprint(p.out, "\r\x1b[K", p.line(s, p.shown))
 	default:
-		fmt.Fprintln(p.out, progressLine(s))
+		fmt.Fprintln(p.out, p.line(s, p.shown))
 	}
 }
 

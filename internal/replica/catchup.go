@@ -25,6 +25,12 @@ type catchUp struct {
 	// budget for background work.
 	owedBytes int
 	paying    bool
+	// overdrawn means that this follower has taken a large write while its store limits the credit, so that a switch of
+	// backends can finish. Any credit lets one entry of each group through, so the follower also holds its
+	// acknowledgement back, until that limit ends or a write waits for this replica. After such a write it holds none
+	// back until neededUntil, since it may have much to catch up.
+	overdrawn   bool
+	neededUntil time.Duration
 }
 
 // loadForFollowers reads the stored log for followers that are behind.
@@ -55,9 +61,15 @@ func (r *replica) loadForFollowers() {
 }
 
 func (r *replica) receiveAppend(m *raft.Message) {
+	s := r.shard
+	isLarge := len(m.Entries) > 0 && s.classOf(len(m.Entries[0].Data)) == large
 	if m.Token != raft.Background {
+		if r.overdrawn && len(m.Entries) == 0 {
+			r.neededUntil = s.host.In(raft.LongestBackOff)
+		}
 		r.owedBytes = 0 // a write waits for this replica after all
-		if s := r.shard; len(m.Entries) > 0 && s.classOf(len(m.Entries[0].Data)) == large {
+		r.overdrawn = (isLarge || r.overdrawn) && s.host.Now >= r.neededUntil && s.storeCredit() > 0
+		if isLarge {
 			s.followsLargeUntil = s.wall.In(raft.Timeout)
 		}
 	} else if bytes := raft.SizeOf(m.Entries); bytes > r.trifleBytes() {
@@ -69,7 +81,8 @@ func (r *replica) receiveAppend(m *raft.Message) {
 // payForCatchUp charges the stored entries to the disk's bandwidth budget, and holds the follower's acknowledgement
 // back until the budget allows them.
 func (r *replica) payForCatchUp() {
-	r.node.HoldAcknowledgement(r.owedBytes > 0)
+	r.overdrawn = r.overdrawn && r.shard.storeCredit() > 0
+	r.node.HoldAcknowledgement(r.owedBytes > 0 || r.overdrawn)
 	if r.paying || r.owedBytes == 0 {
 		return
 	}

@@ -104,3 +104,25 @@ func TestPacingEndsWhenTheOtherFollowerGoesSilent(t *testing.T) {
 		t.Fatalf("writes paused for %v, and failed with %v", pause, g.failed)
 	}
 }
+
+// The links are quick, so a credit of one entry for each round trip would slow nothing.
+func TestAHostWhoseSwitchCannotKeepUpTakesLargeWritesOnlyIfItIsNeeded(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	credit, follower := 256, g.hosts[2].shard
+	follower.storeCredit = func() int { return credit }
+	stream := g.every(timeout/10, func() { g.write(1, 512<<10) })
+	before := g.node(3).Last()
+	if g.pass(5*timeout, stream); g.done < 49 || g.node(3).Last() > before+10 {
+		t.Fatalf("%d of 50 writes were done, and host 3 has taken %d", g.done, g.node(3).Last()-before)
+	}
+	g.lose = func(m *raft.Message) bool { return m.From == 2 || m.To == 2 }
+	w := &writer{group: 1, through: 1, bytes: 512 << 10}
+	g.pass(10*timeout, w.run(g))
+	if w.failed > 0 || w.done < 20 {
+		t.Fatalf("without host 2, the writes ended thus: %+v", *w)
+	}
+	credit, g.lose = 0, nil
+	if g.pass(3*timeout, stream); g.node(3).Last()+1 < g.node(1).Last() {
+		t.Fatalf("host 3 has %d of %d entries", g.node(3).Last(), g.node(1).Last())
+	}
+}

@@ -96,6 +96,8 @@ type windows struct {
 	wall   ticks.Clock
 	routes map[backend.HostID]*route
 	pools  *Pools
+	// storeCredit is [store.Store.Credit].
+	storeCredit func() int
 	// contended lists the shared limits on bytes in flight for which some group's writes are waiting.
 	contended []*sharedWindow
 	// turns counts the writes that were sent.
