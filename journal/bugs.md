@@ -574,6 +574,7 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [slow-4: slow queries timed out unless somebody wrote](bugs/library/slow-4-slow-queries-timed-out.md)
 - [slow-5: every shard of every leader added its large write to one queue](bugs/pauses/slow-5-a-large-write-from-every-shard.md)
 - [slow-6: large writes outran a migration's copy for ever](bugs/storage/slow-6-writes-outran-the-copy.md)
+- [slow-7: a leader whose query hung kept leading](bugs/pauses/slow-7-a-hung-query-kept-its-leader.md)
 - [storage-97: a file that could not be read counted as absent](bugs/storage/storage-97-an-unread-file-counted-as-absent.md)
 - [storage-98: a later step ran although an earlier one had failed](bugs/storage/storage-98-a-later-step-ran-after-a-failure.md)
 - [storage-99: a damaged last batch was not put back from its copy](bugs/storage/storage-99-a-damaged-last-batch-was-not-put-back.md)

@@ -154,6 +154,13 @@ func (r *replica) cutQueriesShort() {
 	}
 }
 
+// hangsInQuery reports whether a query has kept the state machine for the whole request timeout. Without writes, a
+// leader does not fall behind for that, and yet it answers no other read.
+func (r *replica) hangsInQuery() bool {
+	j := &r.job
+	return len(j.reads) > 0 && len(j.entries) == 0 && !j.capture && r.shard.host.Now-j.startedAt >= r.shard.config.RequestTimeout
+}
+
 // paceReads runs on each beat (slow tick). It cuts a long job short, refuses the reads that have queued for too long,
 // and sets how many costly reads the next beat admits.
 func (r *replica) paceReads() {

@@ -123,3 +123,13 @@ func TestAFloodOfSlowQueriesIsRefusedThoughNoWriteWaits(t *testing.T) {
 		t.Errorf("the flood ended thus: %+v", flood)
 	}
 }
+
+func TestALeaderWhoseQueryHangsGivesWayThoughNobodyWrites(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.hosts[0].jobTime = forever
+	g.read(1)
+	g.pass(4 * timeout)
+	g.wantLeader(1, 1) // The query may only be slow.
+	g.pass(2 * timeout)
+	g.wantLeader(0, 2)
+}

@@ -28,6 +28,10 @@ An earlier run of 0.1.0 had 64,889 refusals. Without the delay, one run had none
 So 0.1.0 does about as many writes, and refuses about twenty times as many. The cause was not traced, and nothing was measured on a quiet machine.
 One guess is that a flow now stays overloaded until it has refused nothing for an election timeout, where that state used to end with an empty queue.
 
+That guess was later tried in simulated time, with 5,000 writers and a jump to 400 ms, and is wrong. The jump alone had nothing refused, with one group or sixteen, at the leader or through a follower.
+Refusals came only if the network also stalled for a second or two, as TCP does after such a jump. They then fell within one second: the window takes three round trips to open, and by then the first writes have too little time left.
+Not counting the stall as queueing changed no figure, so that rule was not kept.
+
 ## The sixteen scripts of bugs that were known before that hunt
 
 Thirteen pass. Two show a resend that counts twice and a command that runs behind a failed one, both under `allow`; with the default settings neither script gets a write through, so they cannot set up.
