@@ -117,7 +117,7 @@ func TestAHostWhoseSwitchCannotKeepUpTakesLargeWritesOnlyIfItIsNeeded(t *testing
 	}
 	g.lose = func(m *raft.Message) bool { return m.From == 2 || m.To == 2 }
 	w := &writer{group: 1, through: 1, bytes: 512 << 10}
-	g.pass(10*timeout, w.run(g))
+	g.pass(4*timeout, g.every(timeout/10, w.run(g)))
 	if w.failed > 0 || w.done < 20 {
 		t.Fatalf("without host 2, the writes ended thus: %+v", *w)
 	}
