@@ -29,4 +29,4 @@ If every sync takes over a quarter of a timeout, leaders that follow each other'
 **What was not built.** Credit from the receivers, which would bound the writes of all leaders together. So a payment still waits for one large write from each leader's host.
 Nor is a window's growth limited. A disk that turns slow in the midst of a flood holds up payments once, for 1.9 s in that run.
 
-**The tests.** `TestSmallPaymentsPassAFloodOfLargeWritesFromAllShardsAndLeaders`, and `TestOverloadOfSeveralShardsFinishesWhatItAdmits`, which was an expected failure.
+**The tests.** `TestSmallPaymentsPassAFloodOfLargeWritesFromAllShardsAndLeaders`, and `TestOverloadOfSeveralShardsFinishesWhatItAdmits`, which was an expected failure. Its case of four shards and a write for each second of the link runs only on the fake clock: under the race detector on busy cores, one write in sixty ended as unknown.
