@@ -17,13 +17,19 @@ import (
 // the fence gives them up, and the archive goes on. The order's stamp is the last cut's time, so any later archiver finds
 // the same order, or its undoing. See journal/bugs/fleet/losses-5-the-archive-followed-a-fleet-that-went-back.md.
 
-// stopIfWentBack fails if some group lacks what the last cut has, unless an operator has accepted that.
+// stopIfWentBack fails if some group lacks what the last cut has, unless an operator has accepted that. Most of the
+// group's hosts must have started since, as they have if they are on other disks. If not, it is the archive that has
+// another history, such as that of a drill on copies of the machines.
 func (a *archiver) stopIfWentBack(ctx context.Context, at *instant, last *timeline.Cut, copies []*logCopy) error {
-	n := slices.IndexFunc(copies, func(l *logCopy) bool { return l.wentBack && at.hasRestarted(l.Group, last.Time) })
+	restarted := func(up time.Duration) bool { return up < time.Since(last.Time) }
+	n := slices.IndexFunc(copies, func(l *logCopy) bool { return l.wentBack && at.mostHosts(l.Group, restarted) })
 	if n < 0 {
 		return nil
 	}
 	why := fmt.Sprintf("group %d lacks writes that its archive has in %s, as after disks were put back; restore that cut to keep them", copies[n].Group, last)
+	if !at.mostHosts(copies[n].Group, func(up time.Duration) bool { return up != 0 && restarted(up) }) {
+		return fmt.Errorf("%s, or archive to a new place to give them up. The fleet is not fenced, since hosts of version 0.1.0 do not say when they started", why)
+	}
 	switch err := a.orderFence(ctx, a.cluster, 0, fenceOrder{last.ClusterID, Fencing{Stamp: last.Time.UnixMilli(), Why: why}}); {
 	case errors.Is(err, ErrFenceLifted):
 		return nil
@@ -33,14 +39,13 @@ func (a *archiver) stopIfWentBack(ctx context.Context, at *instant, last *timeli
 	return fmt.Errorf("%s, or run `afloat fence --undo` to give them up. Until then the fleet is fenced, and serves no client", why)
 }
 
-// hasRestarted reports whether most of a group's paused hosts have started since the given time, as they must to be on
-// other disks. If not, it is the archive that has another history, such as that of a drill on copies of the machines.
-func (at *instant) hasRestarted(group afloat.GroupID, since time.Time) bool {
-	restarted := 0
+// mostHosts reports whether most of a group's paused hosts have run for a time that passes a test.
+func (at *instant) mostHosts(group afloat.GroupID, passes func(up time.Duration) bool) bool {
+	count := 0
 	for host := range at.ends[group] {
-		if at.up[host] < time.Since(since) {
-			restarted++
+		if passes(at.up[host]) {
+			count++
 		}
 	}
-	return 2*restarted > len(at.ends[group])
+	return 2*count > len(at.ends[group])
 }

@@ -14,8 +14,24 @@
 | After a blackout, hosts wait for the archiver | A blackout must end by itself, and a stalled archive must stop no write. |
 | Fence whenever the archive is ahead | A drill on copies of the machines, whose archiver writes to the same place, would stop the live fleet. So most of the group's hosts must have started since the cut. |
 
-**What is left.** The fleet serves until the archiver's next attempt. Hosts of 0.1.0 cannot be fenced, and do not tell another entry from a gap. A group that has since compacted that place, or has an entry of the same term there, is not noticed.
+**What is left.** The fleet serves until the archiver's next attempt. Hosts of 0.1.0 do not say when they started, so where they are most of the group the archiver only refuses the cut, and says why. Nor do they tell another entry from a gap. A group that has since compacted that place, or has an entry of the same term there, is not noticed.
 
 **The cost.** An operator who puts all disks back on purpose must run `afloat fence --undo`.
 
 **The tests.** `fleet/archive_went_back_test.go`, and the script `restore/14`.
+
+## No false alarm
+
+A false alarm would stop a sound fleet. The verdict rests on two things, and on no clock or commit index of the moment. The archived entry was committed and stored on a replica before its cut was written. And the log that lacks it could win an election among proven voters, or has a later entry that is committed. A group without such a log is only left behind. The hosts' ages and the clock can only prevent a fence.
+
+`restore/16` tries it on three real hosts with eight groups, eight writers, and a cut every 200 ms. A power cut there shuts each host's own ext4 down without a flush, so unsynced writes are lost. Each part ran once, and the archiver never said that writes were lacking.
+
+| part | what it did |
+|---|---|
+| `blackouts`, with `ROUNDS=8` | 56 power cuts in 237,000 writes: plain; with a frozen voter; with a dead one, and a vouching; with hosts that return one by one; twice within 1.5 s, while groups have no leader or a new one; and with a new archiver |
+| `old_hosts` | 21 such cuts, with three, two and one host of the real 0.1.0 |
+| `clocks` | 21 such cuts, while archivers took turns whose package `time` was 5 h ahead, 5 h behind and right |
+| `recovery` | two rolling restarts; a forced recovery of every group from a survivor that lacked archived writes; a restore and a promotion, whose archivers were then pointed at the same place, and refused it |
+| `rollout` | forward, back, forward, commit and restart |
+
+An operator's wrong vouching, or `TrustDisk` on an old disk, does set it off. Writes are lost then.
