@@ -536,6 +536,7 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [fleet-answers-1: a controller of 0.0.6 stranded its hosts](bugs/fleet/fleet-answers-1-a-controller-of-006-stranded-its-hosts.md)
 - [fleet-answers-2: automatic repair brought a build on trial to more groups](bugs/fleet/fleet-answers-2-a-share-for-a-build-on-trial.md)
 - [fleet-answers-3: a fallback to 0.0.6 served the canary's state](bugs/fleet/fleet-answers-3-a-fallback-to-006-served-the-canarys-state.md)
+- [fleet-answers-4: the replies that are kept for retries were in no checksum](bugs/fleet/fleet-answers-4-kept-replies-were-in-no-checksum.md)
 - [The fix for a panic ran answered payments again, and made money](bugs/fleet/fleet-trust-b-1-a-fix-runs-answered-commands-again.md)
 - [A commit went on when its rehearsal had tried nothing](bugs/fleet/fleet-trust-b-2-an-unrehearsed-commit.md)
 - [A migration ran before the commit](bugs/fleet/fleet-trust-b-3-a-migration-before-the-commit.md)

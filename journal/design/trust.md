@@ -48,4 +48,4 @@ A kind whose snapshots or results vary, undeclared, now halts its canary.
 ## What is left
 
 A command that has not run by the end of the canary's time is unchecked. A build that is caught late still serves on the hosts that admitted it, until the rollback. A group whose state only a canary has still waits.
-A host that is cut off from its leader during a soak is still not served: only a relay could help it, and that host runs the old build. The replies that are kept for retries are in no checksum, so they are protected only until a build is admitted.
+A host that is cut off from its leader during a soak is still not served: only a relay could help it, and that host runs the old build. The replies that are kept for retries are [compared only when an admitted build leaves](../bugs/fleet/fleet-answers-4-kept-replies-were-in-no-checksum.md).

@@ -1,0 +1,45 @@
+# Attempts at the wrong answers that are left
+
+Each case has a test that is expected to fail, in `fleet/wrong_answers_known_test.go` or `kit/known_test.go`.
+
+## A build whose queries are wrong
+
+**Built,** on the branch `answers-queries` (d6942568). A leader keeps its last 16 queries, and writes them into the log before each checksum. Every replica runs them there, and adds the answers to its sum of results.
+
+It caught the faulty build of `TestABuildWhoseQueriesAreWrongAnswersNobody` at the canary. It was not kept, for two reasons:
+
+- It also halted a sound build that adds a field to an answer, and quarantined its replica. Nothing in the manual ties answers to levels, and a fix for a wrong query differs in just the same way. The only way past is `--no-compare`, which would turn the comparison of states off for such common releases.
+- Hosts of 0.1.0 do not run those entries, so their sums differ. In one run with real hosts, the rollback to 0.1.0 did not end within two minutes. It needs a protocol level.
+
+To tell a changed answer from a wrong one, an application would have to declare which answers must stay the same. That is a new feature.
+
+## A command that first runs after the canary has passed
+
+[No fix is possible](impossible-a-command-that-has-not-run.md), and that page also judges the proposal that only old replicas lead. The proposal to halt until each of the kit's commands has been compared has the same flaw: a command that has run once can still be wrong on other arguments. It would also halt every rollout of a service with a yearly command.
+
+## A rollback after the last old replica has gone
+
+The proposal was to keep the old build's last snapshot, and all the log after it, until the commit. A rollback already does that with the log after the last snapshot, and so its effect is known.
+The old build computes other results for commands that have been answered, and the later commands were chosen by clients who had seen those answers. In `user/1`, running answered payments again turned 59 of 200 into refusals.
+
+Once only the new build has answered, there are two candidates: the state that the clients were told of, and the one that the old build would have had. Each contradicts a promise, and no replica knows which build is right. So no fix is possible, and Afloat keeps what was confirmed.
+
+One part was fixed. Status forgot at a restart that an old replica had taken a state of the new build. Its host now notes that (`TestStatusKnowsAfterARestartThatAnOldReplicaHasTheNewBuildsState`).
+
+## A group's only voter
+
+A rollout already refuses a group of the directory with fewer than three voters. What remains is a build that comes by hand, and the application's own groups.
+Once the only voter runs the new build, no process runs the old one, so nothing can compute a second answer. To withhold the replica stops the group for ever. A fork of the old program could be the reference, but a host is not told where that program is, and a replaced file is gone. No fix is possible within the host.
+Nor is one for a host of 0.0.6 in a dispute, which has no order that stops its answers.
+
+## Old disks from before a move of slots
+
+**Built,** on the branch `answers-audit` (03c00d89). A mover reads the other groups, and if they know a move that its own group lacks, a new step puts that group in doubt. It then settles as after a forced recovery.
+
+That left the slot with one group. But a new client had written to the stale giver before the audit, and settling deleted that confirmed write. Without the audit both copies stay, and status names them.
+To close that gap, the first entry of a leader that was elected by a vouching would have to carry the doubt, which needs a protocol level. And no host knows whether a vouching was true, so each would stop its groups until every other group answers, just after a blackout.
+
+## A feed's numbers after a restore
+
+A group numbers its events from 1 without gaps, and consumers rely on that to notice a loss. A restored group cannot know how many events were lost with the old disks.
+So its next number is either one that may have been used, or leaves a gap. No fix keeps both. `Event.Name` is unique, and is what the manual tells consumers to use.
