@@ -147,8 +147,7 @@ func (r *roller) prepare(ctx context.Context, id afloat.HostID) error {
 		return s.down[id]
 	}
 	if r.course.action == actionBack {
-		r.readEarly(ctx, report)
-		return nil
+		return r.readEarly(ctx, report)
 	}
 	if goal := r.course.goalOf(s.dir, id, report); report.Storage.Authority == goal.Backend || r.wouldSnapshotInVain(ctx, report) {
 		return nil

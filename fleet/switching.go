@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// hurryBytes is how much a switch back must have left to read for it to be hurried. A host with that much left gives
-	// its leaderships away by itself.
-	hurryBytes = 16 << 20
+	// longReadingBytes is how much must be left to read for a switch back, for that to be hurried or waited for. A host
+	// whose pending switch has that much left gives its leaderships away by itself.
+	longReadingBytes = 16 << 20
 	// hurryTime is how long a host reads unpaced after each order to hurry.
 	hurryTime = 5 * watchGap
 )
@@ -65,7 +65,7 @@ func (j *hostJob) switchBackend(ctx context.Context) error {
 	hurry, stopHurrying := j.hurrier(ctx)
 	defer stopHurrying()
 	err := j.migrate(ctx, j.id, o, func(st afloat.StorageStatus) error {
-		if j.course.action == actionBack && st.TotalBytes-st.DoneBytes > hurryBytes {
+		if j.course.action == actionBack && st.TotalBytes-st.DoneBytes > longReadingBytes {
 			hurry()
 		}
 		e := Event{Host: j.id, Phase: phaseOf(st), Done: st.DoneBytes, Total: st.TotalBytes}
@@ -117,13 +117,23 @@ func (a *Agent) hurrySwitch(context.Context, order) error {
 	return nil
 }
 
-// readEarly orders a host that is to be rolled back to begin the reading for its switch, so that little is left of it
-// when the host's turn comes. It does not wait for that. Up to version 0.1.0 a host does not know the order.
-func (r *roller) readEarly(ctx context.Context, report *Report) {
+// readEarly orders a host that is to be rolled back to do the reading for its switch, so that little is left of it when
+// the host's turn comes. It waits for that, so that few hosts of a group read at once. Up to version 0.1.0 a host does
+// not know the order.
+func (r *roller) readEarly(ctx context.Context, report *Report) error {
 	to := r.course.goalOf(r.known.Load(), report.ID, report).Backend
-	if report.Storage.Mirror == to && report.Storage.Target == "" {
-		_ = r.order(ctx, report.ID, "storage/read-early", order{holder: r.holder, Backend: to})
+	if report.Storage.Mirror != to || report.Storage.Target != "" {
+		return nil
 	}
+	err := r.order(ctx, report.ID, "storage/read-early", order{holder: r.holder, Backend: to})
+	for reading := true; reading && err == nil; {
+		var st afloat.StorageStatus
+		if err = cmp.Or(sleep(ctx, watchGap/2), r.interrupted()); err == nil {
+			err = r.get(ctx, report.ID, "/v1/storage", &st)
+		}
+		reading = st.Mirror == to && st.MirrorAttached && st.TotalBytes-st.DoneBytes > longReadingBytes
+	}
+	return err
 }
 
 // earlyReading is a host's last order to read ahead of a switch.

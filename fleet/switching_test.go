@@ -22,6 +22,9 @@ func TestASwitchBackIsHurriedOnlyWhileItsHostLeadsNothingAndCanBeSpared(t *testi
 		var switching atomic.Pointer[string]
 		c := f.newClient(ClientOptions{})
 		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path == "/v1/storage/migrate" {
+				switching.CompareAndSwap(nil, &r.URL.Host)
+			}
 			resp, err := send()
 			if r.URL.Path == "/v1/storage/hurry" && err == nil && resp.StatusCode == http.StatusOK {
 				hurried.Add(1)
@@ -29,7 +32,7 @@ func TestASwitchBackIsHurriedOnlyWhileItsHostLeadsNothingAndCanBeSpared(t *testi
 			return resp, err
 		}}
 		amendReplies(c, "/v1/storage", func(from string, st *afloat.StorageStatus) {
-			if switching.CompareAndSwap(nil, &from); state.Load() != over {
+			if host := switching.Load(); host != nil && from == *host && state.Load() != over {
 				st.Authority, st.Target, st.TotalBytes, st.DoneBytes = "pebble", "flat", 1<<30, int64(looks.Load())
 			}
 		})
@@ -112,4 +115,37 @@ func TestOnlyTheRollbackThatHasOrderedAnEarlyReadingReliesOnIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The controller is shown readings that never end, and is held up as the first host is drained.
+func TestOnlyAMinorityOfAGroupReadsEarlyAtOnce(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 5, 1, 5, "v1")
+		f.must(f.Forward(f.ctx, Rollout{}))
+		var orders, polls atomic.Int32
+		var held atomic.Bool
+		c := f.newClient(ClientOptions{})
+		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path == "/v1/storage/read-early" {
+				orders.Add(1)
+			}
+			return send()
+		}}
+		amendReplies(c, "/v1/storage", func(_ string, st *afloat.StorageStatus) {
+			if st.Target == "" && st.Mirror == "flat" {
+				st.TotalBytes, st.MirrorAttached = 1<<30, true
+				polls.Add(1)
+			}
+		})
+		f.must(c.Back(f.ctx, Rollout{OnEvent: func(e Event) {
+			if e.Phase == PhaseDraining && !held.Swap(true) {
+				f.awaitStatus("the readings have lasted", func(Status) bool { return polls.Load() >= 8 })
+				if n := orders.Load(); n > 3 { // the first host, which has switched by now, and two others
+					t.Errorf("%d hosts were ordered to read", n)
+				}
+			}
+		}}))
+		f.expectAll("v1", "flat", "pebble")
+	})
 }
