@@ -59,7 +59,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [stale-take-up](design/stale-take-up.md): why the former authority is kept, when it is let go, and how a stale take-up is undone.
 - [cheap-migration](design/cheap-migration.md): shared snapshots, and a mirror that starts at one.
 - [snapshots-ahead](design/snapshots-ahead.md): a rollout takes each host's snapshots before its restart, and a wave ahead.
-- [short-logs](design/short-logs.md): a migration copies next to no log, and the budget believes a limit only when it has met it twice.
+- [short-logs](design/short-logs.md): a migration on a short disk copies next to no log, and the budget believes a limit only when it has met it twice.
 - [io-budget](design/io-budget.md): bulk work is paced by the latency of the log's own syncs.
 - [flat-format](design/flat-format.md): a log, with checkpoints of its index.
 - [pebble-keys](design/pebble-keys.md): entries are Pebble's own keys and values; what that costs, and the two layouts before it.
@@ -229,6 +229,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [The core at rest](design/the-core-at-rest.md): a host batches steadily while it waits for its processor, and what the second flush costs.
 - [One flush after the switch](design/one-flush-after-the-switch.md): built, measured beside its bound, and not merged.
 - [A large host's snapshots are read once](design/one-reading-of-a-large-host.md).
+- [Fewer readings in a switch, a rollback and a commit](design/fewer-readings.md).
 - [Each cell of a rollout goes at its own pace](design/stragglers.md), and [hosts take their snapshots beside the canary](design/snapshots-ahead.md).
 - [A commit compares each cell at its own pace, beside the rehearsal](design/commit-beside-the-rehearsal.md).
 - [The kit's tests under the race detector](testing/kit-tests-under-the-race-detector.md): starved, and no replica that cannot catch up.

@@ -43,3 +43,4 @@ A restore counts once, for a file that both backends name, and not after any fur
 
 There the switch comes first, and the old program's restore follows. Damage to a shared snapshot does not stop that switch, so leaving the reading out would save 32 to 68 s and change no outcome of the switch itself.
 But it is the last moment at which the host can mend such a snapshot from its own memory. That was not given up.
+The reading is now [done ahead of the turn, or unpaced](fewer-readings.md).

@@ -7,7 +7,7 @@
 Status, sampled twice a second, showed one cause for the first two: 140 to 160 MB of log after the snapshots, since a replica kept up to a quarter of its snapshot's size. The migration copied that
 while the budget was still climbing. The way back read 95 MB of it again, at 8 MB/s, because its reads queued behind the restart's. The budget, at 20 to 40 MB/s, was not the limit.
 
-**Chosen.** A replica now leaves a sixteenth. Ahead of a migration it leaves half that, or logs just under the limit would pass it during the restart, and take their snapshots on the clock.
+**Chosen.** A replica now leaves a sixteenth ([later a quarter](fewer-readings.md), if there is room). Ahead of a migration it leaves half that, or logs just under the limit would pass it during the restart, and take their snapshots on the clock.
 A repeated order for snapshots now only waits, since with so low a limit each repeat would find new work. Nothing changed in what is read from the device. A migration from a long log writes 2.8 GB, against 1.8 to 2.1.
 
 | not built | why |
