@@ -45,8 +45,8 @@ type Host struct {
 
 	mu sync.Mutex
 	scarcity
-	// The host batches with at least steadyPeriod until steadyUntil.
-	steadyPeriod, steadyUntil time.Duration
+	// The host batches with at least steadyPeriod until steadyUntil. contended is set until contendedUntil.
+	steadyPeriod, steadyUntil, contendedUntil time.Duration
 	// periodAt is when the current period began. syncAt is the time of the latest sync, which may be in the future, and
 	// syncBytes is that sync's size.
 	periodAt, syncAt time.Duration

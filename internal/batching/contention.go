@@ -15,8 +15,9 @@ const (
 	// beginningStarvation is the factor by which waiting for a processor must slow the process down. Batching itself
 	// halves the waiting, so it goes on down to lastingStarvation.
 	beginningStarvation, lastingStarvation = 3, 1.75
-	// minSlowCommit is the least that a usual commit must take. Quicker ones have too little to gain.
-	minSlowCommit = 3 * time.Millisecond
+	// beginningCommit is the least that a usual commit must take, since quicker ones have too little to gain. Batching
+	// shortens commits too.
+	beginningCommit, lastingCommit = 4 * time.Millisecond, 3500 * time.Microsecond
 	// The shard's rounds must fill 1/minBusyShare of the time, or there is too little work to save.
 	minBusyShare = 25
 	// One write in minUnpromptedShare must arrive while no answer has been given since the last release. Otherwise the
@@ -63,29 +64,33 @@ func (b *Batcher) Worked(took time.Duration) {
 
 // judge begins, prolongs or ends steady batching.
 func (b *Batcher) judge() {
-	c, h, steady := &b.contention, b.host, b.host.Contended()
-	least := float64(beginningStarvation)
-	if steady {
-		least = lastingStarvation
+	c, h, starvation := &b.contention, b.host, 1.0
+	if h.Starvation != nil && c.worked*minBusyShare >= b.now-c.judgedAt {
+		starvation = h.Starvation()
 	}
+	h.mu.Lock()
+	defer h.unlock()
+	steady := h.steadily(b.now) > 0
 	clientsWait := c.unprompted*minUnpromptedShare < c.writes
 	if steady && clientsWait {
 		c.waryUntil = b.now + quietTime
 	}
-	busy := c.writes > 0 && b.usual >= minSlowCommit && c.worked*minBusyShare >= b.now-c.judgedAt
-	if c.found++; !busy || clientsWait || b.now < c.waryUntil || h.Starvation == nil || h.Starvation() < least {
+	contended := starvation >= beginningStarvation || steady && starvation >= lastingStarvation
+	slow := b.usual >= beginningCommit || steady && b.usual >= lastingCommit
+	if c.found++; !contended || !slow || c.writes == 0 || clientsWait || b.now < c.waryUntil {
 		c.found = 0
 	}
-
-	h.mu.Lock()
-	defer h.unlock()
 	if c.found >= judgementsToBegin || c.found > 0 && steady {
 		h.steadyPeriod, h.steadyUntil = min(b.usual*3/2, maxSteadyPeriod), b.now+steadyTime
 	}
-	h.contended.Store(b.now < h.steadyUntil)
+	if contended {
+		h.contendedUntil = b.now + steadyTime
+	}
+	h.contended.Store(b.now < h.contendedUntil)
 }
 
-// Contended reports whether the host's processors are so contended that it batches steadily. Any goroutine may call it.
+// Contended reports whether the host's threads have lately queued for its processors, whether or not it batches for
+// that. Any goroutine may call it.
 func (h *Host) Contended() bool { return h.contended.Load() }
 
 // steadily returns the period of steady batching, or 0. The caller holds h.mu.

@@ -72,13 +72,22 @@ func TestSteadyBatchingBeginsOnlyWhereItPays(t *testing.T) {
 	for name, change := range map[string]func(*machine){
 		"idle cores, and a distant quorum": func(m *machine) { m.starvation, m.commit = 1.1, 70*ms },
 		"mild contention":                  func(m *machine) { m.starvation = 2.2 },
-		"quick commits":                    func(m *machine) { m.commit = 2 * ms },
+		"quick commits":                    func(m *machine) { m.commit = 3 * ms },
 		"little work":                      func(m *machine) { m.busy = 0.01 },
 		"a fake clock":                     func(m *machine) { m.busy = 0 },
 		"a lone writer":                    func(m *machine) { m.clients = 1 },
 	} {
 		if batched, _ := newMachine(change).run(20 * time.Second); batched != 0 {
 			t.Errorf("%s: it batched for %.2f of the time", name, batched)
+		}
+	}
+}
+
+func TestAHostThatDoesNotBatchStillReportsContention(t *testing.T) {
+	for starvation, want := range map[float64]bool{1.1: false, 5: true} {
+		m := newMachine(func(m *machine) { m.starvation, m.clients = starvation, 1 })
+		if m.run(2 * time.Second); m.batcher.host.Contended() != want {
+			t.Errorf("slowed down %v times, a lone writer's host reports %v", starvation, !want)
 		}
 	}
 }
@@ -106,7 +115,7 @@ func TestSteadyBatchingEndsOnceClientsWaitForTheirAnswers(t *testing.T) {
 }
 
 func TestTheSteadyPeriodFollowsTheTimeOfACommit(t *testing.T) {
-	for commit, want := range map[time.Duration]time.Duration{4 * ms: 6 * ms, 70 * ms: maxSteadyPeriod} {
+	for commit, want := range map[time.Duration]time.Duration{6 * ms: 9 * ms, 70 * ms: maxSteadyPeriod} {
 		m := newMachine(func(m *machine) { m.commit = commit })
 		m.batcher.usual = commit
 		if m.run(4 * time.Second); (m.batcher.Period() - want).Abs() > want/10 {

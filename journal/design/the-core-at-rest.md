@@ -1,6 +1,6 @@
 # The core at rest
 
-**Decision.** A host batches steadily while its threads queue for a processor, and one thread then saves a batch and its copy. Idle cores, a light load and clients that wait for their answers are not held.
+**Decision.** While a host's threads queue for a processor, one thread saves a batch and its copy. If its commits are slow too, it batches steadily. Idle cores, a light load and clients that wait for their answers are not held.
 **Holds:** yes. It adds to [the rule for stalls](ending-a-spell.md). **The aim of 12% of the core is missed,** and that of twice the floor's p99 is met only in some runs.
 **Code:** `internal/batching/contention.go`, `internal/store/beside.go` and `workers.go`.
 
@@ -51,7 +51,7 @@ Batching begins at twice, and lasts down to three quarters. That alone would als
 
 | condition | whom it spares |
 |---|---|
-| A usual commit takes 3 ms. The period is half as long again, up to 10 ms. | A busy host with a core to itself, whose threads only wait for each other. |
+| A usual commit takes 4 ms, or 3.5 once the host batches. The period is half as long again, up to 10 ms. | A busy host with a core to itself, whose threads only wait for each other. |
 | Rounds fill 4% of the time. | A light load beside a greedy neighbour, and every test on a fake clock. |
 | One write in eight arrives between a release and the next commit. | A lone writer, and a few clients that wait for their answers. |
 
@@ -60,6 +60,7 @@ The machine's idle time was not used, since work of low priority fills it and de
 ## The result
 
 On the second cluster, whose floor was noisier. The floor, the real 0.1.0 and this build took turns on new stores, for 28 s each, on flat. This build also syncs each copy by itself, which 0.1.0 did not.
+It began to batch at commits of 3 ms, and did without the second thread only while it batched. Both were changed [afterwards](#five-hosts-on-one-core), and not timed on real machines again. There, a usual commit took 6.8 ms or more without batching, and 5.1 or more with it.
 
 | | p50, ms | p99 | core, % | idle, % | packets | batches |
 |---|---|---|---|---|---|---|
@@ -82,9 +83,39 @@ So p99 was 1.2, 2.2 and 1.3 times the floor's, where 0.1.0 had 1.8, 2.7 and 1.5.
 
 In that series no rule's p99 can be told from another's. With one idle worker, each round of several jobs started a goroutine, which grew its stack again. The profile gave that half a point, so about half of that row's gain may be noise.
 
-## The second flush
+## Five hosts on one core
 
-See [its cost](../bugs/storage/storage-100-two-trades-for-speed.md).
+`taskset -c N bench -rounds 1 -for 6s -burst-gb 0 -counts -plan afloat+relaxed/32/one,light`, on a crowded 32-core machine with one disk. Cells are the medians of three runs in turn. The rules take two seconds to begin.
+
+| | one writer: p50, ms | CPU, µs | switches | 1,250/s: p50, ms | p99 | CPU, µs |
+|---|---|---|---|---|---|---|
+| 0.1.0, with one flush | 0.89 | 838 | 34 | 2.7 | 11.6 | 658 |
+| two flushes, and the old rules | 1.10 | 1,039 | 54 | 5.8 | 20.7 | 717 |
+| the rule as the second cluster ran it | 1.14 | 1,078 | 52 | 6.5 | 18.0 | 624 |
+| one thread whenever the core is contended, and batches from commits of 4.5 ms | 1.09 | 956 | 45 | 4.9 | 13.2 | 658 |
+
+So where a commit takes only 3 ms, batching does not shorten the tail, and the second thread should go first. The limit was set at 4 ms and not 4.5, to leave room below what the real machines showed.
+
+## The second flush, on idle cores
+
+[A sync of its own for the copy](../bugs/storage/storage-100-two-trades-for-speed.md) cost a lone write 0.2 ms, and 46% more processor time. The suspect was the second thread. **It causes most of the added switches, but none of the wait.**
+One writer on four cores of the crowded machine. Cells are medians, of seven runs in turn, and of five with `+relaxed`.
+
+| | p50, ms | CPU, µs | switches | relaxed: p50 | CPU | switches |
+|---|---|---|---|---|---|---|
+| 0.1.0 | 0.84 | 1,492 | 47 | 0.74 | 1,096 | 39 |
+| two flushes in turn, on one thread | 1.08 | 1,567 | 56 | 1.18 | 1,428 | 44 |
+| **a second goroutine, as is kept** | 1.06 | 1,801 | 75 | 0.96 | 1,466 | 59 |
+| a second thread that stays outside Go's scheduler, and is called through an eventfd (1b894102) | 0.98 | 1,666 | 68 | 1.07 | 1,614 | 58 |
+
+The ranges of the last three rows' times overlap. With the timers of `afloat host`, one thread is slower, and saves little. The thread outside the scheduler gains nothing there, and would hold up a fake clock. So idle cores keep the second goroutine.
+
+**The wait is the flush itself, and remains.** Linux documents no call that makes two given files durable with one flush. These were considered, and not built:
+
+- `syncfs` also waits for every snapshot that is being written.
+- An `fdatasync` through AIO only moves the second thread into the kernel, and [keeps a killed host's sockets open](syncs-that-wake-no-thread.md) for 50 ms more.
+- A direct write with `O_DSYNC` needs no flush on a device that supports forced unit access. None of these machines' disks does, so it could not be timed.
+- A copy inside the log's file would share its flush, but [not outlast its loss](one-thread-for-a-batch.md#one-flush), and 0.1.0 could not read it.
 
 ## What stands in the way
 
@@ -103,6 +134,7 @@ See [its cost](../bugs/storage/storage-100-two-trades-for-speed.md).
 | the rest, and interrupts | 1.9 |
 
 The floor does the first, third, fourth and seventh in 7%, with one file, and has no state machine on its followers. Half of our time is in Go code, where no function has much over a hundredth of the samples. Every wake-up finds the caches cold.
+After the switch, a host takes 4 points more. The way back's write and sync are 2 of those, and [reading both backends back](mirror.md) in steps of 10 ms are 2. Both are guarantees.
 We now send fewer packets than the floor does. What is left would need one thread that polls, steps, syncs and applies, so a slow disk or state machine would stop a host's heartbeats.
 
 **Twice the floor's p99.** Three machines of the second cluster lost 7 to 18% of their time, and probably set both tails. That was not traced. The ratio moves between 1.2 and 2.2 with the floor's own luck.

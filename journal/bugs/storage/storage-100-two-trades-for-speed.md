@@ -17,7 +17,7 @@ On ext4 the copy of a batch was written out with `sync_file_range`, and relied o
 | after the switch, one writer, p50, ms | 1.02 (1.01–1.04) | 1.14 (1.04–1.27) |
 | after the switch, steady load, p99, ms | 4.2 (3.9–4.7) | 4.6 (4.3–5.1) |
 
-A lone write makes 52 context switches where it made 30. Probably the second sync uses up the patience of `beside.go`, so that a second thread saves the copies. That was not traced.
+A lone write makes 52 context switches where it made 30. The second sync uses up the patience of `beside.go`, so that a second thread saves the copies. [That causes the switches, but not the wait](../../design/the-core-at-rest.md#the-second-flush-on-idle-cores), and a host with contended processors now does without it.
 
 **The test.** `TestTwoWritesThatAreSavedTogetherBothSurviveAPowerCut` now also has a copy that grows. Its control used the shared flush, and was replaced by one that leaves the second sync out.
 
