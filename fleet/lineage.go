@@ -153,7 +153,10 @@ func (a *Agent) noteTeachers(dir *Directory) {
 		return
 	}
 	data, err := json.Marshal(next)
-	if err = cmp.Or(err, a.host.Storage().SaveNote(taughtNote, data)); err != nil && a.ctx.Err() == nil {
+	if err == nil {
+		err = a.host.Storage().SaveNote(taughtNote, data)
+	}
+	if err != nil && a.ctx.Err() == nil {
 		a.log.Warn("the store could not note which replicas have a state of the new build, so a restart forgets that", "err", err)
 	}
 }
