@@ -63,6 +63,13 @@ func slowSync(syncs map[afloat.HostID]time.Duration) time.Duration {
 	return slowSyncFactor*means[len(means)/2] + slowSyncSlack
 }
 
+// slowHosts returns the hosts that are known to be slow.
+func (s *survey) slowHosts() []afloat.HostID {
+	syncs := s.meanSyncs()
+	limit := slowSync(syncs)
+	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return syncs[id] <= limit })
+}
+
 // withQuickCanary replaces a slow canary, which would delay the whole fleet, by the fastest host that can replace it.
 func (s *survey) withQuickCanary(waves [][]afloat.HostID, goal Goal) [][]afloat.HostID {
 	syncs, choice := s.meanSyncs(), s.otherCanaries(waves, goal)

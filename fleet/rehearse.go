@@ -58,7 +58,7 @@ func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, p
 		}
 		return reply, err
 	}
-	report, err := rehearsal.Run(ctx, rehearsal.Fleet{Hosts: sortedKeys(s.reports), Call: call, Interrupted: paused, Waiting: c.waiting, Forking: forking}, o)
+	report, err := rehearsal.Run(ctx, rehearsal.Fleet{Hosts: sortedKeys(s.reports), Slow: s.slowHosts(), Call: call, Interrupted: paused, Waiting: c.waiting, Forking: forking}, o)
 	if err == nil {
 		err = report.Err()
 	}

@@ -92,3 +92,16 @@ func TestARehearsalGoesOnWithoutAStarvedHostOnlyIfItsGroupHasAnotherFork(t *test
 		})
 	}
 }
+
+func TestASlowHostMakesAForkOnlyIfItsGroupHasTooFewOtherFollowers(t *testing.T) {
+	replicas := map[afloat.GroupID][]placed{}
+	for group, followers := range map[afloat.GroupID][]afloat.HostID{1: {1, 2, 3}, 2: {1, 2, 3}, 3: {1, 2}} {
+		for _, id := range followers {
+			replicas[group] = append(replicas[group], placed{id, candidate{Group: group}})
+		}
+	}
+	d := driver{Fleet: Fleet{Slow: []afloat.HostID{1}}}
+	if cast := d.cast([]afloat.GroupID{1, 2, 3}, replicas); len(cast[1]) != 1 || cast[1][0].Group != 3 || len(cast[2])+len(cast[3]) != 5 {
+		t.Errorf("the forks are %v", cast)
+	}
+}

@@ -55,6 +55,8 @@ const (
 // Fleet is how a rehearsal's controller, [Run], reaches the hosts.
 type Fleet struct {
 	Hosts []afloat.HostID
+	// Slow are those of Hosts that copy a group only if it has too few other followers.
+	Slow []afloat.HostID
 	// Call sends a request to a host's [Stage.Serve]. It must wait for up to two minutes, and be safe for concurrent
 	// use. For a host that has no stage, its error must match [errors.ErrUnsupported]. After any other error, the
 	// rehearsal goes on without that host.
@@ -243,20 +245,27 @@ func (d *driver) chooseCast(ctx context.Context) (map[afloat.HostID][]candidate,
 }
 
 // cast assigns each of the busiest groups, which come first in groups, to two followers that will copy it for the
-// trial. It prefers the hosts that have the fewest copies. A leader copies a group only if that has no follower.
+// trial. It prefers the hosts that are not slow, and then those with the fewest copies.
+// A leader copies a group only if that has no follower.
 func (d *driver) cast(groups []afloat.GroupID, replicas map[afloat.GroupID][]placed) map[afloat.HostID][]candidate {
 	wanted := int(math.Ceil(cmp.Or(d.Share, defaultShare) * float64(len(groups))))
 	if d.Share == 0 {
 		wanted = max(wanted, leastGroups)
 	}
 	cast := map[afloat.HostID][]candidate{}
+	burden := func(id afloat.HostID) int {
+		if slices.Contains(d.Slow, id) {
+			return maxForksOnHost + len(cast[id])
+		}
+		return len(cast[id])
+	}
 	for _, group := range groups[:min(wanted, len(groups))] {
 		all := replicas[group]
 		level := slices.MaxFunc(all, func(a, b placed) int { return cmp.Compare(a.To, b.To) }).To
 		takers := slices.DeleteFunc(slices.Clone(all), func(r placed) bool {
 			return r.To < level || r.Leads && len(all) > 1 || len(cast[r.host]) >= maxForksOnHost
 		})
-		slices.SortStableFunc(takers, func(a, b placed) int { return cmp.Compare(len(cast[a.host]), len(cast[b.host])) })
+		slices.SortStableFunc(takers, func(a, b placed) int { return cmp.Compare(burden(a.host), burden(b.host)) })
 		for _, r := range takers[:min(2, len(takers))] {
 			cast[r.host] = append(cast[r.host], r.candidate)
 		}

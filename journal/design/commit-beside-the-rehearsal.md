@@ -23,3 +23,17 @@ At 600 hosts the 64 places were too few even without a slow host, since there ar
 | **Begin the comparison once the rehearsal has chosen its groups** | Chosen. That takes 0.2 s under load. Those groups are compared last, since a replica skips markers while it is copied. |
 
 Both checks still end before the record. A difference ends the rehearsal, and is the reason that the operator sees. A failed rehearsal lets the comparison finish, as its findings are kept either way.
+
+## What each gains
+
+Fifteen real hosts in five cells of three, with 100 MB of values each, in memory and on three shared cores. Host 1 ran for 8 ms in every 58. The two drivers took turns at `rollout commit --dry-run` on one fleet, and both hashed with SHA-256.
+
+| seconds | before | after |
+|---|---|---|
+| the comparison alone (`--no-rehearsal`) | 2.9, 2.4, 1.8 | 1.9, 1.6, 1.4 |
+| with the rehearsal | 15.9, 13.5, 16.1 | 10.8, 12.0, 11.2 |
+
+The skipped markers were found by reading, and were not counted.
+
+What remains is the rehearsal, which here waited for the slow host's forks. Among equals it chose the lowest id, however slow. It now takes a host with slow syncs last, which helps where a group has more than two followers. That was not measured, since syncs in memory show no slowness.
+A shorter grace for a slow fork would save up to 10 s, but would compare fewer groups between two hosts, so it stays.

@@ -66,4 +66,4 @@ The driver had a switch for each change, and the five took turns, three times. N
 | all three | 9.1, 9.5, 8.0 | 17.1, 18.7, 16.2 | 27.4, 25.6, 26.4 |
 
 The canary's own time varies by 7 s, so compare what comes after it: 16.0 s with none, 14.4 with the pace, and 13.6 with the snapshots. Those two gains are near the noise.
-The pace cannot gain much by itself here, since only one slow host is left after the canary, and its cell needs all that time. It gains once the slow canary has joined a wave: 23.2 s became 17.6.
+The pace cannot gain much by itself here, since only one slow host is left after the canary, and its cell needs all that time. Together they gain more once the slow canary has joined a wave: 23.2 s became 17.6.

@@ -9,6 +9,6 @@
 **The fix.** A deadline that is missed at the lowest priority is no verdict. A fork that has run for under 1% of 10 s is given up at once. If its group has no other fork, the rehearsal begins again at the hosts' own priority, where a hang is found as before. The control gets a third of a round's time, so the trial has at least twice as long.
 Only discounting the time in the run queue would have ended the wrong verdict, but not the wait. A process may not raise its own priority again, so the forks must be made anew.
 
-**The tests.** `TestForksThatGetNoProcessorAreMadeAgainAtTheHostsPriority`.
+**The tests.** `TestForksThatGetNoProcessorAreMadeAgainAtTheHostsPriority`. The script then committed in 62 s.
 
 **The cost.** A rehearsal that has starved takes a share of the core from writes, for its second attempt. A rare command on which the first attempt hung, unnoticed for lack of time, may not come again.
