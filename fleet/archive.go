@@ -241,7 +241,9 @@ func (a *archiver) cut(ctx context.Context) error {
 		return unconfirmed
 	}
 	copies, behind, err := at.planCopies(dir, last, a.unseenGroups(ctx, at, dir, last))
-	if unconfirmed != nil && (err == nil || len(behind) > 0) {
+	if unconfirmed != nil && len(copies) == 0 { // There is no log to store.
+		return unconfirmed
+	} else if unconfirmed != nil {
 		behind, err = append(behind, DirectoryGroup), cmp.Or(err, unconfirmed)
 	}
 	if err != nil && at.late {

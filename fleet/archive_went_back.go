@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,16 @@ import (
 // group's hosts must have started since, as they have if they are on other disks. If not, it is the archive that has
 // another history, such as that of a drill on copies of the machines.
 func (a *archiver) stopIfWentBack(ctx context.Context, at *instant, last *timeline.Cut, copies []*logCopy) error {
+	if !slices.ContainsFunc(copies, func(l *logCopy) bool { return l.wentBack }) {
+		return nil
+	}
+	if len(last.Behind) > 0 { // It may have been taken while the hosts were starting, and only repeats their positions.
+		inStep, err := timeline.ReadCut(ctx, a.store, last.LastInStep)
+		if err != nil && !errors.Is(err, timeline.ErrDamaged) {
+			return err
+		}
+		last = cmp.Or(inStep, last)
+	}
 	restarted := func(up time.Duration) bool { return up < time.Since(last.Time) }
 	n := slices.IndexFunc(copies, func(l *logCopy) bool { return l.wentBack && at.mostHosts(l.Group, restarted) })
 	if n < 0 {

@@ -50,7 +50,7 @@ func (f *testFleet) addTimes(group afloat.GroupID, client uint64, times int) {
 
 func TestAnArchiverFencesAFleetWhoseDisksWereAllPutBack(t *testing.T) {
 	t.Parallel()
-	for name, writesSince := range map[string]int{"a shorter log": 0, "another log": 40} {
+	for name, writesSince := range map[string]int{"a shorter log": 0, "another log": 40, "after a cut without a quorum": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testenv.Run(t, func(t *testing.T) {
@@ -67,6 +67,13 @@ func TestAnArchiverFencesAFleetWhoseDisksWereAllPutBack(t *testing.T) {
 				live.mustFail(a.stop(), context.Canceled)
 				putBack()
 				live.addTimes(1, 10, writesSince)
+				if writesSince == 1 { // as when the archiver has met the hosts before their election
+					last, err := timeline.Last(live.ctx, store)
+					live.must(err)
+					uneven := *last
+					uneven.Time, uneven.Behind, uneven.Log, uneven.Snapshots = time.Now(), []afloat.GroupID{1}, nil, nil
+					live.must(timeline.Append(live.ctx, store, last, &uneven))
+				}
 
 				a = live.archiveTo(store, 0)
 				for said := a.trouble.Load(); said == nil || !strings.Contains((*said).Error(), "is fenced"); said = a.trouble.Load() {

@@ -14,6 +14,8 @@
 | After a blackout, hosts wait for the archiver | A blackout must end by itself, and a stalled archive must stop no write. |
 | Fence whenever the archive is ahead | A drill on copies of the machines, whose archiver writes to the same place, would stop the live fleet. So most of the group's hosts must have started since the cut. |
 
+A first version compared the hosts' ages with the archive's very last cut, and missed the loss in two runs of six: that cut had been taken before their election, and only repeated the old positions. It now takes the last cut of one instant.
+
 **What is left.** The fleet serves until the archiver's next attempt. Hosts of 0.1.0 do not say when they started, so where they are most of the group the archiver only refuses the cut, and says why. Nor do they tell another entry from a gap. A group that has since compacted that place, or has an entry of the same term there, is not noticed.
 
 **The cost.** An operator who puts all disks back on purpose must run `afloat fence --undo`.

@@ -8,6 +8,8 @@
 
 **The fix.** The archiver goes on with the newest copy that it knows, and lists the directory among the groups that are behind. Such a cut needs `--inconsistent`, [as it must](../../limits/impossible-a-cut-without-a-quorum.md).
 
+If no group has a quorum either, no cut is stored, as before.
+
 **The cost.** None in a healthy fleet. Each such cut first waits for the directory's hosts to time out.
 
 **The test.** `TestTheLogIsStillCopiedWhileTheDirectoryHasNoQuorum`.
