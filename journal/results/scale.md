@@ -84,10 +84,11 @@ make build && go build -C bench -o ../bin/cellfloor ./cellfloor
 BIN=bin test/scripts/fleet/one-machine.sh /tmp/fleet-run
 ```
 
-The rehearsal for the run at full size has certificates, begins on a released program as `BIN/afloat-v1`, and keeps six hosts dead, whose replicas go to six spares. It takes about 24 GB of memory:
+The rehearsal for the run at full size has certificates, begins on a released program as `BIN/afloat-v1`, and keeps six hosts dead, whose replicas go to six spares. It takes six cores, about 21 GB of memory with the stores, and six minutes. Six busy cores do not carry these hosts at the default election timeout:
 
 ```sh
-BIN=bin CERTS=certs FAULTS=power SPARES=6 DEAD=7,33,59,85,111,136 VALUES_MB=1 WRITES_PER_HOST=4 test/scripts/fleet/one-machine.sh /tmp/fleet-run 155
+BIN=bin CERTS=certs FAULTS=power SPARES=6 DEAD=7,33,59,85,111,136 VALUES_MB=1 WRITES_PER_HOST=1 REST_SECONDS=30 \
+	HOST_FLAGS="--election-timeout 4s" test/scripts/fleet/one-machine.sh /tmp/fleet-run 155
 ```
 
 On real machines, run the stages that `main-job.sh` lists, each on the machines that it names, by whatever means you have. Cutting power is left to those means too. Use a private network.

@@ -3,13 +3,13 @@
 # A kill that also empties the runtime folder stands in for a power cut. BIN must hold afloat, afloat-v1 and cellfloor.
 # With FAULTS=none it runs only the floor, the rest, the rollout and the commit. With FAULTS=power no machine is lost on the way.
 # The hosts in DEAD, such as 7, stay dead throughout. SPARES more hosts begin empty, and take over their replicas. CERTS=certs turns on TLS.
-# Only the first twenty hosts are probed, since each probe watches the whole machine.
+# Of more than forty hosts only the first five are probed, since each probe watches the whole machine.
 set -eu
 [ $# -ge 1 ] || { echo "usage: BIN=FOLDER [BASE_PORT=10000] [FAULTS=none|power] [DEAD=ID,...] [SPARES=0] [CERTS=certs] $0 NEW_FOLDER [HOSTS]" >&2; exit 2; }
 mkdir "$1"
 top=$(realpath "$1") hosts=${2:-10}
 BIN=$(realpath "$BIN")
-listed=$((hosts + ${SPARES:-0}))
+listed=$((hosts + ${SPARES:-0})) probed=$((hosts > 40 ? 5 : hosts))
 spare=$((listed + 1)) lost=$((hosts - 1))
 [ "${FAULTS:-}" != power ] || lost=0
 export BIN CLUSTER=$top/fleet-$$.json HOSTS_PER_GENERATOR=$((hosts / 2)) VALUES_MB=${VALUES_MB:-40} REST_SECONDS=${REST_SECONDS:-12}
@@ -17,7 +17,7 @@ cd "$(dirname "$0")"
 
 on() {
 	local probes=${PROBES:-all}
-	[[ $1 != host-* ]] || ((${1#host-} <= 20)) || probes=none
+	[[ $1 != host-* ]] || ((${1#host-} <= probed || probed == hosts)) || probes=none
 	PROBES=$probes STORES=$top/stores/$1 RESULTS=$top/results/$1 ./main-job.sh "${@:2}"
 }
 on_hosts() { side_by_side host "$1" $(seq "$hosts"); }
@@ -47,7 +47,7 @@ trap finish EXIT
 ./cluster-file.sh small $((hosts * 20 / 3)) $(yes 127.0.0.1 | head -n "$listed") >"$CLUSTER"
 [ -z "${CERTS:-}" ] || on operator certify
 # shellcheck disable=SC2046 # each id is a word
-HARDWARE_SECONDS=0.2 side_by_side host hardware $(seq $((hosts < 20 ? hosts : 20)))
+HARDWARE_SECONDS=0.2 side_by_side host hardware $(seq $probed)
 on_hosts floor
 on_generators traffic floor
 on operator measure floor
