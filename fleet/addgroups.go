@@ -226,13 +226,27 @@ func (d *driver) found(ctx context.Context, p Placement) error {
 		if commit := d.known.Load().Commit; err != nil || commit == nil || st.Level.Covers(commit.level(st.Kind)) {
 			return err
 		}
-		return errors.Join(errors.New("it is not at the committed level"), d.briefOrder(ctx, st.Leader, "upgrade"))
+		brief, cancel := context.WithTimeout(ctx, 2*d.reportTimeout())
+		defer cancel()
+		return errors.Join(errors.New("it is not at the committed level"), d.order(brief, st.Leader, "upgrade", order{holder: d.holder, Group: p.Group}))
 	})
 	if err != nil {
 		return fmt.Errorf("group %d is not founded, which takes all of %s; start them, and run this again: %w",
 			p.Group, listed("host", p.Hosts), err)
 	}
 	return nil
+}
+
+// replicasOf returns the status of this host's replica of a group, or of all its replicas if group is 0.
+func (a *Agent) replicasOf(ctx context.Context, group afloat.GroupID) ([]afloat.GroupStatus, error) {
+	if group == 0 {
+		return a.host.Groups(ctx)
+	}
+	st, err := a.host.Group(group).Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return []afloat.GroupStatus{st}, nil
 }
 
 // createPending bootstraps a pending group on this host. It confirms with a linearizable read of the fleet directory

@@ -2,6 +2,9 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +39,34 @@ func TestAddedGroupsServeInCellsAtTheCommittedLevel(t *testing.T) {
 			t.Fatalf("only one cell is whole, and its host 1 holds %v", held)
 		}
 		verify()
+	})
+}
+
+// An order for all of a host's groups would make each new group cost as much as there are already.
+func TestANewGroupIsRaisedByAnOrderForItAlone(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.file.Backend = "pebble"
+		f.up("v2")
+		f.must(f.Commit(f.ctx, Rollout{}))
+		c := f.newClient(ClientOptions{})
+		var orders atomic.Int64
+		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path == "/v1/upgrade" {
+				var o order
+				body, err := r.GetBody()
+				if orders.Add(1); err != nil || json.NewDecoder(body).Decode(&o) != nil || o.Group != 2 {
+					t.Errorf("the order is %+v", o)
+				}
+			}
+			return send()
+		}}
+		f.must(c.AddGroups(f.ctx, 2, nil))
+		held, err := f.agents[1].replicasOf(f.ctx, 1)
+		if f.must(err); orders.Load() == 0 || len(held) != 1 {
+			t.Fatalf("there were %d orders, and one reads %d replicas", orders.Load(), len(held))
+		}
 	})
 }
 
