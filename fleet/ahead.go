@@ -16,7 +16,7 @@ import (
 // minority of a group's voters does so at a time, unless one whose turn is near would otherwise be late.
 //
 // This only saves time, so a failure never stops a rollout. An old release may not know the order. See
-// journal/design/snapshots-ahead.md.
+// journal/design/snapshots-beside-the-canary.md.
 
 // turnsAhead, times [Rollout.Limit], is how many hosts prepare ahead of their turns. The logs of later ones would have
 // grown again by then.

@@ -208,7 +208,10 @@ func (r *roller) takeLateTurn(ctx context.Context, c *crew, t *turn) error {
 		c.end(t, true)
 		return nil
 	}
-	err := cmp.Or(r.paused(), r.checkService(ctx))
+	err := r.paused()
+	if err == nil {
+		err = r.checkService(ctx)
+	}
 	if err == nil {
 		c.mu.Lock()
 		t.inHand = true

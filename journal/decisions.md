@@ -230,7 +230,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [One flush after the switch](design/one-flush-after-the-switch.md): built, measured beside its bound, and not merged.
 - [A large host's snapshots are read once](design/one-reading-of-a-large-host.md).
 - [Fewer readings in a switch, a rollback and a commit](design/fewer-readings.md).
-- [Each cell of a rollout goes at its own pace](design/stragglers.md), and [hosts take their snapshots beside the canary](design/snapshots-ahead.md).
+- [Each cell of a rollout goes at its own pace](design/stragglers.md), and [hosts take their snapshots beside the canary](design/snapshots-beside-the-canary.md).
 - [A commit compares each cell at its own pace, beside the rehearsal](design/commit-beside-the-rehearsal.md).
 - [The kit's tests under the race detector](testing/kit-tests-under-the-race-detector.md): starved, and no replica that cannot catch up.
 - [The kit's values and ids lie in sorted runs](design/kit-runs.md), and [the checks that changed with that](testing/changed-checks-kit-runs.md).

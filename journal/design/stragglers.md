@@ -61,9 +61,35 @@ The driver had a switch for each change, and the five took turns, three times. N
 |---|---|---|---|
 | none | 22.6, 21.9, 16.2 | 27.6, 27.9, 23.0 | 37.4, 37.5, 33.7 |
 | cells at their own pace | 23.5, 17.7, 19.9 | 27.9, 23.1, 24.3 | 38.5, 31.7, 34.1 |
-| [snapshots from the start](snapshots-ahead.md) | 20.1, 18.5, 17.6 | 24.3, 24.2, 23.7 | 32.1, 32.6, 32.4 |
+| [snapshots from the start](snapshots-beside-the-canary.md) | 20.1, 18.5, 17.6 | 24.3, 24.2, 23.7 | 32.1, 32.6, 32.4 |
 | the first to finish is the canary | 7.5, 9.5, 8.3 | 23.6, 22.0, 22.8 | 32.5, 30.9, 31.6 |
 | all three | 9.1, 9.5, 8.0 | 17.1, 18.7, 16.2 | 27.4, 25.6, 26.4 |
 
 The canary's own time varies by 7 s, so compare what comes after it: 16.0 s with none, 14.4 with the pace, and 13.6 with the snapshots. Those two gains are near the noise.
 The pace cannot gain much by itself here, since only one slow host is left after the canary, and its cell needs all that time. Together they gain more once the slow canary has joined a wave: 23.2 s became 17.6.
+
+With the real 0.1.0 and 0.0.6 as the old release, the same fleet went forward in 25.8 and 29.4 s, back in 14.2 and 15.2, forward again in 21.1 and 22.0, and then committed. Each ran once, with every answer right.
+Going back and forward again, the slow host stayed the canary. There were no snapshots to judge it by, and it had not made the 1,000 syncs that the plan asks for.
+
+## The steps of a turn
+
+These are the median host's seconds going forward, on three hosts with a core and 250 MB each, in three rollouts.
+
+| checking | draining | restarting | catching up | copying |
+|---|---|---|---|---|
+| 0.00 to 0.03 | 0.11 to 0.16 | 0.09 to 0.10 | 0.28 to 0.79 | 0.33 to 0.38 |
+
+No step has a fixed sleep but the canary's two seconds, which are a promise. A poll comes after an eighth of the time waited so far, and after at most 1 s, or 0.25 s for a store. So a turn of 35 s loses about a second.
+Polling four times as often would win under a second of that, and cost a loading host reports on its one core. It was not built.
+
+## What a rollout adds to p99
+
+Those three hosts took 1,500 requests a second, while each part of a turn was run by itself, three times in turn. These are the p99 of writes in ms. The machine's load was about 300.
+
+| at rest | status polled | leaderships moved | all groups hashed, again and again | a rolling restart | forward | back |
+|---|---|---|---|---|---|---|
+| 7.2 | 6.8, 6.4, 5.9 | 45.1, 6.1, 6.7 | 9.2, 11.0, 10.2 | 7.8, 13.1, 8.4 | 6.8, 7.2, 19.5 | 7.7, 11.8, 14.1 |
+
+The controller's polls add nothing, and nor do transfers, but for one run. Hashing adds about 40%, and a restart 10 to 80%. Both are unpaced, so the core is full while they last.
+An earlier run, whose driver shared the generator's core at the same priority, had 18 ms for hashing and 16 for restarts. So some of the excess on one machine is the measurement's own. Five hosts on three cores had 1.4 times the p99 at rest going forward, and 1.6 going back.
+**The aim of 1.25 is not met.** Pacing the hashes would lengthen every turn, and was not tried. Runs that differ by a factor of three cannot show a gain of that size, so that needs quiet machines.
