@@ -12,7 +12,7 @@ The rule for stalls came and went there, since a busy core need not stall. On on
 ## Method
 
 [Two clusters](../testing/questions-for-many-machines.md) of ten one-core hosts in two cells ran the stages of `main-job.sh`, with 66 groups and at most 100 MB of values a host. No answer was wrong, and no request failed.
-In the trials, all hosts changed their rule together every 16 s, three or four times for each rule, and the first 3 s of each turn are left out. The switches are in the commits 1b894102 and b2550649.
+In the trials, all hosts changed their rule together every 16 s, three or four times for each rule, and the first 3 s of each turn are left out. The switches are in the commits 1b894102 and b2550649 (branches `rest-trial` and `rest-trial2`).
 
 **These machines' tails are mostly their hypervisors'.** The floor's p99 was 19 ms at the first cluster's start, and 56 at its end. So each turn's p99 is given, and only differences that repeat count. Processor time repeats to about half a point.
 "Core" is the process's share of its core, and "idle" the machine's. Packets and batches are those that one host sends and syncs in a second.
