@@ -95,6 +95,16 @@ In that series no rule's p99 can be told from another's. With one idle worker, e
 | one thread whenever the core is contended, and batches from commits of 4.5 ms | 1.09 | 956 | 45 | 4.9 | 13.2 | 658 |
 
 So where a commit takes only 3 ms, batching does not shorten the tail, and the second thread should go first. The limit was set at 4 ms and not 4.5, to leave room below what the real machines showed.
+With that limit, in turn with 0.1.0 at 1,250 writes a second, three times each:
+
+| | p50, ms | p99 | CPU, µs |
+|---|---|---|---|
+| flat: 0.1.0 | 3.3 (2.6 to 3.4) | 11.6 (11.6 to 12.2) | 680 (659 to 688) |
+| now | 4.0 (3.8 to 5.1) | **15.4** (13.7 to 25.3) | 661 (649 to 692) |
+| after the switch (`afloat-after`): 0.1.0 | 9.4 (7.7 to 11.4) | 26 (24 to 30) | 756 (749 to 762) |
+| now | 11.8 (8.6 to 12.0) | 23 (22 to 26) | 623 (612 to 640) |
+
+So on flat, where five hosts share one disk, this build is still slower than 0.1.0 with its single flush.
 
 ## The second flush, on idle cores
 
