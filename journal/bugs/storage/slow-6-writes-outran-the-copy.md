@@ -17,6 +17,6 @@
 
 **The cost.** The host's replicas lag for up to 12 s, as they did under small writes. A group that needs one meanwhile waits until it has caught up. In a first form it held each entry for a beat even then, and the test timed out.
 
-**What is left.** The last row, and by reading, a state that takes longer than those 12 s to copy. A longer pause would cost the host its place in the leaders' logs, and the snapshots that it then needs would have to be copied too. Only a limit on the clients' writes mends that.
+**What is left.** The last row, which `limits/7` shows on the final form too, and by reading, a state that takes longer than those 12 s to copy. A longer pause would cost the host its place in the leaders' logs, and the snapshots that it then needs would have to be copied too. Only a limit on the clients' writes mends that.
 
 **The tests.** `TestAHostWhoseSwitchCannotKeepUpTakesLargeWritesOnlyIfItIsNeeded` and `TestProgressPromisesNoEndWhileWritesOutrunTheCopy`.
