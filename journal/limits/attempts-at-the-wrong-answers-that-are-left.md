@@ -1,6 +1,6 @@
 # Attempts at the wrong answers that are left
 
-Each case has a test that is expected to fail, in `fleet/wrong_answers_known_test.go` or `kit/known_test.go`.
+Each case has a test that is expected to fail, in `fleet/wrong_answers_known_test.go`, `move/recovery_known_test.go` or `kit/known_test.go`.
 
 ## A build whose queries are wrong
 
@@ -31,6 +31,23 @@ One part was fixed. Status forgot at a restart that an old replica had taken a s
 A rollout already refuses a group of the directory with fewer than three voters. What remains is a build that comes by hand, and the application's own groups.
 Once the only voter runs the new build, no process runs the old one, so nothing can compute a second answer. To withhold the replica stops the group for ever. A fork of the old program could be the reference, but a host is not told where that program is, and a replaced file is gone. No fix is possible within the host.
 Nor is one for a host of 0.0.6 in a dispute, which has no order that stops its answers.
+
+## Forced recoveries amid moves of slots
+
+**Built,** on the branch `answers-search` (8132542a): a search that runs the real movers of three groups on one goroutine, so that a seed repeats. It adds what the kit's random test lacks: clocks that lag, and a second recovery from a replica of a history that the first has replaced. Each run has up to eight recoveries, movers that die, and late entries.
+
+| survivors | clocks | runs | two groups | no group |
+|---|---|---|---|---|
+| of the present history | right | 12,000 | 0 | 0 |
+| of the present history | lagging | 12,000 | 0 | 0 |
+| of any history | right | 12,000 | 1 | 2 |
+| of any history | lagging | 12,000 | 2 | 1 |
+
+So every failure needed a return to a replaced history, and clocks made no difference. The search is weak, though: without the adoption of orphans it failed only 2 runs of 4,000.
+
+Both runs with two groups that were read had one cause, which `TestALateReclaimGivesNoSlotToTwoGroups` scripts. A giver's `reclaim` is held up, while the taker is recovered again with its copy, and settles. The one run with no group that was read had a giver come back as committed, after its taker had dropped the copy.
+
+**The fix that was tried.** A `reclaim` names its giver's floor, which every settling raises first. That passed the scripted test, and left one run with two groups and the three with none. It was not kept: a replica of 0.1.0 ignores the field, and would take a step that the others refuse, so it needs a level.
 
 ## Old disks from before a move of slots
 
