@@ -587,3 +587,9 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [storage-101: a bad sector in a file that could be written again took the host out](bugs/storage/storage-101-bad-sectors-in-what-can-be-written-again.md)
 - [storage-102: after a failed sync, an idle host on Pebble went on as healthy](bugs/storage/storage-102-an-idle-host-outlived-its-backend.md)
 - [storage-103: the export of a kept backend was called partial](bugs/storage/storage-103-a-kept-export-was-called-partial.md)
+- [`grow` flooded the fleet with gossip](bugs/service/large-1-grow-flooded-the-fleet.md)
+- [Handshakes fed themselves after a blackout (mended in part)](bugs/core/large-2-handshakes-fed-themselves.md)
+- [A commit of many groups took gigabytes](bugs/fleet/large-3-a-commit-of-many-groups-took-gigabytes.md)
+- [Moves ignored memory, and the limit on replicas](bugs/fleet/large-4-moves-ignored-memory-and-the-limit.md)
+- [Adding groups cost their number squared](bugs/fleet/large-5-adding-groups-cost-their-square.md)
+- [Hosts that were dead long before a blackout cannot be excused](limits/impossible-to-excuse-dead-hosts.md)

@@ -241,3 +241,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [Three packages out of the store, and one verdict on a disk](design/store-packages-and-the-verdict.md), and [the checks that moved with them](testing/changed-checks-store-packages.md).
 - [The simulator's rare failures before the release](testing/the-last-seeds.md), and [the checks that changed](testing/changed-checks-outages.md).
 - [The scripts of old bugs, run on the release](testing/old-scripts-on-the-release.md).
+- Large fleets: [gossip of moves](design/gossip-of-moves.md), [handshakes after a blackout](design/handshakes-after-a-blackout.md), and [a rehearsal of the main job on 155 hosts](testing/rehearsal-of-155-hosts.md).
