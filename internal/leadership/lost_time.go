@@ -17,6 +17,10 @@ import (
 // leastStall is the lateness below which an iteration of the event loop may only have met a coarse timer.
 const leastStall = 5 * time.Millisecond
 
+// crowded is how many times as long as they run a host's threads must wait for those waits to hide any loss of time.
+// The host then saves the cost of reading, and leaves its case to the comparison of costs.
+const crowded = 16
+
 // lostTime measures the time that a host loses.
 type lostTime struct {
 	// stalled is the event loop's lateness since the last slow timer tick, without that of coarse timers. used is the
@@ -26,6 +30,8 @@ type lostTime struct {
 	// waited and stolen are the Processor's totals as of readAt. unexplained is the lateness since then that the
 	// process's own work does not account for.
 	waited, stolen, readAt, unexplained time.Duration
+	// usedAtReading is used as of readAt. A host that was crowded then measures nothing until restUntil.
+	usedAtReading, restUntil time.Duration
 	// recent is about how much the host has lost in the last losingTime.
 	recent time.Duration
 	// lookUntil is the end of the last close look, which a stall begins: see LosesTime.
@@ -48,6 +54,9 @@ func (p *Policy) watchLostTime() {
 		return
 	}
 	used := processor.Used()
+	if clock.Now < l.restUntil {
+		l.stalled = 0
+	}
 	late := l.stalled - (used - l.used) - l.spare
 	l.spare = min(max(-late, 0), used-l.used)
 	if late > 0 && (l.lookUntil == 0 || clock.Elapsed(lookingGap, l.lookUntil)) {
@@ -66,8 +75,11 @@ func (p *Policy) watchLostTime() {
 		share := min(1, float64(clock.Span(losingTime))/float64(clock.Now-l.readAt))
 		lost := max(time.Duration(share*float64(stolen-l.stolen)), l.unexplained-(waited-l.waited))
 		l.recent += min(lost, clock.Span(longestLoss))
+		if lost <= clock.Span(ticks.Noticeable) && waited-l.waited > crowded*(used-l.usedAtReading) {
+			l.restUntil, l.lookUntil = clock.In(ticks.Timeout), clock.Now
+		}
 	}
-	l.waited, l.stolen, l.readAt, l.unexplained = waited, stolen, clock.Now, 0
+	l.waited, l.stolen, l.usedAtReading, l.readAt, l.unexplained = waited, stolen, used, clock.Now, 0
 	if l.recent > clock.Span(losingTime/4) {
 		l.starvedUntil = clock.In(starvedTime)
 	}

@@ -33,6 +33,7 @@ func TestAHostIsStarvedOnlyByTimeThatItsLoadDoesNotExplain(t *testing.T) {
 		"at rest":                        {used: ms, every: 1},
 		"overloaded":                     {late: 95 * ms, used: 100 * ms, every: 1},
 		"sharing a core":                 {late: 95 * ms, used: 30 * ms, waited: 70 * ms, every: 1, mostReadings: 70},
+		"one of fifty on a core":         {late: 95 * ms, used: 2 * ms, waited: 200 * ms, every: 1, mostReadings: 25},
 		"a tenth is stolen":              {late: 130 * ms, used: 60 * ms, waited: 90 * ms, stolen: 100 * ms, every: 10, mostReadings: 20},
 		"frozen now and then":            {late: time.Minute, every: 50, mostReadings: 4},
 		"a third is stolen evenly":       {late: 70 * ms, used: 40 * ms, waited: 90 * ms, stolen: 33 * ms, every: 1, starvedBy: 3 * timeout},

@@ -25,6 +25,6 @@
 
 **A wrong guess.** We took a stop to show as lateness. It does only if a timer falls due meanwhile, and stops of 100 ms fell into step with the beat. So after a stall the event loop now runs on every fast tick for three beats.
 
-**The cost.** One `getrusage` for each beat of a shard. A host that stalls reads its threads' statistics about three times a second.
+**The cost.** One `getrusage` for each beat of a shard. A host that stalls reads its threads' statistics about three times a second. With fifty hosts to a core that took 6% of the processors, so a host whose threads wait sixteen times as long as they run now rests for a timeout between readings.
 
 **The tests.** `TestALeaderThatIsStoppedAgainAndAgainGivesWayOnce` in the simulator, `TestAHostIsStarvedOnlyByTimeThatItsLoadDoesNotExplain`, and a case of `TestACallStaysWithALeaderThatIsOnlySlow`. Steal time was given by the tests only, and not by a hypervisor.
