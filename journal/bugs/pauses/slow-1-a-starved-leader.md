@@ -23,6 +23,9 @@
 | and the client's move | 2.4, 1.3 s |
 | and the resignation | 1.6, 1.3, 1.7, 1.3 s |
 
+**What is left.** All runs were on cores that other programs kept busy, and the threads' waits then explain about half of each stop. Of 24 rounds with all three changes, five had a p99.9 of 2.1 to 2.7 s, so the script failed in three of its four complete runs. It was not run on idle cores.
+A rest of ten timeouts between readings on a crowded core gave up to 8.5 s, and was shortened.
+
 **A wrong guess.** We took a stop to show as lateness. It does only if a timer falls due meanwhile, and stops of 100 ms fell into step with the beat. So after a stall the event loop now runs on every fast tick for three beats.
 
 **The cost.** One `getrusage` for each beat of a shard. A host that stalls reads its threads' statistics about three times a second. With fifty hosts to a core that took 6% of the processors, so a host whose threads wait sixteen times as long as they run now rests for a timeout between readings.
