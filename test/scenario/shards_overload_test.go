@@ -16,12 +16,11 @@ func TestOverloadOfSeveralShardsFinishesWhatItAdmits(t *testing.T) {
 	for _, shards := range []int{1, 4} {
 		for _, size := range []int{200 << 10, 900 << 10} {
 			t.Run(fmt.Sprintf("%d shards, %d bytes", shards, size), func(t *testing.T) {
-				t.Parallel()
-				run := testenv.Run
-				if shards == 4 && size == 900<<10 { // On the real clock and busy cores, a write now and then misses its deadline.
-					run = testenv.RunOnFakeClock
+				if testenv.RealClock && shards == 4 && size == 900<<10 {
+					t.Skip("on the real clock and busy cores, a write now and then misses its deadline")
 				}
-				run(t, func(t *testing.T) {
+				t.Parallel()
+				testenv.Run(t, func(t *testing.T) {
 					const groups = 8
 					build := limitedBy("network")
 					configure := build.Configure
@@ -52,8 +51,11 @@ func TestOverloadOfSeveralShardsFinishesWhatItAdmits(t *testing.T) {
 
 // Each host leads a group on each of its four shards. The disks take about 900 KiB a second, and are offered three times that.
 func TestSmallPaymentsPassAFloodOfLargeWritesFromAllShardsAndLeaders(t *testing.T) {
+	if testenv.RealClock {
+		t.Skip("the payments have a time limit, which on the real clock would measure the machine")
+	}
 	t.Parallel()
-	testenv.RunOnFakeClock(t, func(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
 		const groups, payments, size = 12, 400, 64 << 10
 		build := limitedBy("disk")
 		configure := build.Configure
