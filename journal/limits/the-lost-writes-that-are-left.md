@@ -14,13 +14,23 @@ Each argument compares two runs in which the hosts see the same. These had overl
 | The folder beneath a missing volume is accepted | `/etc/fstab` lists the volume. | [It is refused](../bugs/core/losses-10-stores-beneath-a-missing-volume.md). |
 | `Init` at every start; the adapter's `Import` that is left set | The anchor names an earlier store, or the old cluster calls. | [It is refused](../bugs/core/losses-4-init-at-every-start.md). |
 
+## Built, and not merged
+
+A store that is restored file by file, as in `record/11`, is in another folder than the log has on record, which no reboot explains. So that case is not impossible. The branch `losses-other-folders` (53b0a253) lets unproven voters make no quorum while a majority of the voters are such copies. Status says why, and a vouching ends the wait. The model of seats and the simulator have the same rule.
+
+With it `record/11` passes, and so do 10,000 seeds, the short suites, and three stages of the rig, two of which had to keep their folders. It was not merged:
+
+- It stops a fleet whose stores were all moved to new machines while it was down. One test of the core demands service there. And three tests of `test/e2e` that open the stored fleets of earlier builds never became healthy, most likely for that reason.
+- A file system that numbers its folders anew at each mount would need an operator after every blackout.
+- A restored device keeps its folders, and so does a restore in place. The branch's `record/18` still loses the write.
+- No tester has seen it.
+
 ## Where none does, by argument
 
 | case | the fix that was proposed | why it was not taken |
 |---|---|---|
 | [Every disk is put back](impossible-most-disks-lost.md), without an archive or anchors | Wait for a vouching when no voter or keeper has stayed up. | That is every blackout, which must end without an operator. |
 | | Tell an orderly stop from a snapshot of a running host. | A power loss is no orderly stop, and a snapshot can be of a stopped host. |
-| | Notice that the folder is another one, as it is in `record/11`. | A restored block device has the same identity, so this would pass the script and miss the real case. |
 | | Compare the disk's age with the boot's time. | A long blackout looks the same. |
 | [The founders of a grown fleet](impossible-founders-that-know-only-each-other.md) | Status is unhealthy if the cluster file has hosts that the directory lacks. | So it has before each `host add`, and after each retirement. A host that is started with that file already waits. |
 | An anchor is restored with its disk | An anchored host also waits for its keepers. | In the test the only host that knows better is dead. To wait for it ends what anchors are for: serving after a reboot with one host down. |

@@ -37,3 +37,5 @@ A false alarm would stop a sound fleet. The verdict rests on two things, and on 
 | `rollout` | forward, back, forward, commit and restart |
 
 An operator's wrong vouching, or `TrustDisk` on an old disk, does set it off. Writes are lost then.
+
+All parts passed again, with another seed, after the change to the last cut of one instant. `restore/14` then caught the loss in 18 runs of 18. With only hosts of 0.1.0 it was missed in three of three, since their logs had passed the archived index.
