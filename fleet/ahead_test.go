@@ -115,3 +115,42 @@ func TestTheCanaryIsReplacedByAHostThatHasItsSnapshotsWellBeforeIt(t *testing.T)
 		})
 	}
 }
+
+// The canary's drain takes long enough for every host that may prepare to do so.
+func TestOnlyHostsWhoseTurnsAreNearTakeSnapshotsBesideTheCanary(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		rollout Rollout
+		want    string
+	}{
+		"with a soak, the next wave": {Rollout{Soak: time.Millisecond}, "1,4,7"},
+		"with a limit of one":        {Rollout{Limit: 1}, "1,2,4,5,7,8"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runTimed(t, func(t *testing.T) {
+				f := startCellsOfThree(t, 3)
+				var mu sync.Mutex
+				ordered := map[afloat.HostID]bool{}
+				driver := f.clientHeldAt("snapshot", func(_ context.Context, id afloat.HostID) error {
+					mu.Lock()
+					defer mu.Unlock()
+					ordered[id] = true
+					return nil
+				})
+				var early []afloat.HostID
+				c.rollout.OnEvent = func(e Event) {
+					if e.Phase == PhaseDraining && early == nil {
+						time.Sleep(time.Second)
+						mu.Lock()
+						defer mu.Unlock()
+						early = sortedKeys(ordered)
+					}
+				}
+				if f.must(driver.Forward(f.ctx, c.rollout)); commaList(early) != c.want {
+					t.Errorf("hosts %v have taken snapshots before the canary's restart, want %s", early, c.want)
+				}
+			})
+		})
+	}
+}

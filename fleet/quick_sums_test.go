@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -210,7 +209,7 @@ func TestAHostThatRestartsInMidComparisonIsComparedAfresh(t *testing.T) {
 				f := startFleet(t, 5, 1, 5, "v1")
 				f.leadFrom(2)
 				var armed atomic.Bool
-				var once sync.Once
+				var once testenv.Once
 				c := f.clientBehind(20*time.Second, func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
 					if armed.Load() && f.isFor(r, 1) && r.URL.Query().Has("results_from") {
 						once.Do(func() {
