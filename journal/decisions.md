@@ -213,6 +213,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [Rosters, and a level that is known to be committed](design/rosters.md), and [founders that know only each other](limits/impossible-founders-that-know-only-each-other.md).
 - [Second reading of the last known losses and wrong answers](testing/second-reading-of-the-last-losses.md).
 - [Second reading of flows, stragglers and saves](testing/second-reading-of-flows-stragglers-and-saves.md).
+- [Second reading of the speed work](testing/second-reading-of-the-speed-work.md): its changed checks, and the promises that it has narrowed.
 - [Dead hosts in rollouts](design/dead-hosts-in-rollouts.md): who is left out, who heals, and how a host follows when it returns.
 - [How well groups are spread over zones](design/spread-over-zones.md): judging, widening, and the names of zones.
 - [The checks that changed with the rules for zones](testing/changed-checks-zones.md).
