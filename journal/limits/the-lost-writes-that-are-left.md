@@ -20,7 +20,7 @@ A store that is restored file by file, as in `record/11`, is in another folder t
 
 With it `record/11` passes, and so do 10,000 seeds, the short suites, and three stages of the rig, two of which had to keep their folders. It was not merged:
 
-- It stops a fleet whose stores were all moved to new machines while it was down. One test of the core demands service there. And three tests of `test/e2e` that open the stored fleets of earlier builds never became healthy, most likely for that reason.
+- It stops a fleet whose stores were all moved to new machines while it was down. One test of the core demands service there. The tests of `test/e2e` that unpack the stored fleets of earlier builds may need a vouching too. They hung in the one run, but did so without the rule as well, for watermarks that they shared.
 - A file system that numbers its folders anew at each mount would need an operator after every blackout.
 - A restored device keeps its folders, and so does a restore in place. The branch's `record/18` still loses the write.
 - No tester has seen it.
