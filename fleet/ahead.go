@@ -36,9 +36,8 @@ type preparation struct {
 	// near is closed once the host's turn is near enough, and urged once it must begin regardless.
 	near, urged chan struct{}
 	urge        func()
-	// over is closed at the end. readyAt may be read then, and is zero unless the host has succeeded.
-	over    chan struct{}
-	readyAt time.Time
+	// over is closed at the end.
+	over chan struct{}
 }
 
 // prepareAhead starts the preparations of the waves' hosts, which end with ctx at the latest. An observation period can
@@ -72,8 +71,8 @@ func (r *roller) prepareAhead(ctx context.Context, waves [][]afloat.HostID) *pre
 	for id, p := range all.hosts {
 		all.running.Go(func() {
 			defer close(p.over)
-			if p.awaitStart(ctx); ctx.Err() == nil && r.interrupted() == nil && r.prepare(ctx, id) == nil {
-				p.readyAt = time.Now()
+			if p.awaitStart(ctx); ctx.Err() == nil && r.interrupted() == nil {
+				_ = r.prepare(ctx, id) // The host's turn does what is left.
 			}
 		})
 	}
@@ -115,25 +114,6 @@ func (all *preparations) urge(hosts []afloat.HostID) {
 			p.urge()
 		}
 	}
-}
-
-func (all *preparations) isOver(id afloat.HostID) bool {
-	select {
-	case <-all.hosts[id].over:
-		return true
-	default:
-		return false
-	}
-}
-
-// firstReady returns which of some hosts was the first to be prepared, and when. It returns 0 if none is yet.
-func (all *preparations) firstReady(hosts []afloat.HostID) (first afloat.HostID, at time.Time) {
-	for _, id := range hosts {
-		if p := all.hosts[id]; all.isOver(id) && !p.readyAt.IsZero() && (first == 0 || p.readyAt.Before(at)) {
-			first, at = id, p.readyAt
-		}
-	}
-	return first, at
 }
 
 // prepare has a host do what it can ahead of its turn, and waits for that.

@@ -91,29 +91,18 @@ func TestHostsTakeTheirSnapshotsBesideTheCanaryAndAMinorityAtATime(t *testing.T)
 	})
 }
 
-func TestTheCanaryIsReplacedByAHostThatHasItsSnapshotsWellBeforeIt(t *testing.T) {
+// The host that is first to have its snapshots is the one with the fewest writes, which would test the build least.
+func TestTheCanaryStaysThoughOtherHostsHaveTheirSnapshotsLongBeforeIt(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		takes, soak time.Duration
-		want        afloat.HostID
-	}{
-		"about as quick": {takes: time.Second + canaryGrace/2, want: 1},
-		"slow":           {takes: 8 * time.Second, want: 7},
-		"with a soak":    {takes: 8 * time.Second, soak: time.Millisecond, want: 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runTimed(t, func(t *testing.T) {
-				f, log := startCellsOfThree(t, 1+leastCandidates), turnLog{t: t}
-				takes := map[afloat.HostID]time.Duration{1: c.takes, 4: 2 * time.Second, 7: time.Second, 10: 2 * time.Second, 13: 2 * time.Second}
-				driver := f.clientHeldAt("snapshot", func(ctx context.Context, id afloat.HostID) error { return sleep(ctx, takes[id]) })
-				if f.must(driver.Forward(f.ctx, Rollout{Soak: c.soak, OnEvent: log.note})); log.done[0] != c.want {
-					t.Errorf("the hosts were done in the order %v", log.done)
-				}
-				f.expectAll("v2", "pebble", "flat")
-			})
-		})
-	}
+	runTimed(t, func(t *testing.T) {
+		f, log := startCellsOfThree(t, 1+leastCandidates), turnLog{t: t}
+		takes := map[afloat.HostID]time.Duration{1: 8 * time.Second}
+		driver := f.clientHeldAt("snapshot", func(ctx context.Context, id afloat.HostID) error { return sleep(ctx, takes[id]) })
+		if f.must(driver.Forward(f.ctx, Rollout{OnEvent: log.note})); log.done[0] != 1 {
+			t.Errorf("the hosts were done in the order %v", log.done)
+		}
+		f.expectAll("v2", "pebble", "flat")
+	})
 }
 
 // The canary's drain takes long enough for every host that may prepare to do so.

@@ -2,8 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -108,30 +106,6 @@ func (s *survey) otherCanaries(waves [][]afloat.HostID, goal Goal) canaryChoice 
 		}
 	}
 	return canaryChoice{}
-}
-
-// canaryGrace is how much later than another host the plan's canary may finish its snapshots, and still be the canary.
-const canaryGrace = time.Second
-
-// withReadyCanary waits until the canary has taken its snapshots, or replaces it by a host that has done so sooner. The
-// whole fleet waits for the canary, and those snapshots are both its longest step and a good measure of its speed. An
-// observation period is far longer, so the canary of a rollout with one stays as it was planned.
-func (r *roller) withReadyCanary(ctx context.Context, waves [][]afloat.HostID, choice canaryChoice) ([][]afloat.HostID, error) {
-	if len(choice.hosts) == 0 || r.course.action != actionForward || r.Soak > 0 || r.course.ends == nil || !r.course.ends.migrates(r.canary) {
-		return waves, nil
-	}
-	r.emit(Event{Phase: PhaseSnapshotting, Detail: "the first host to finish becomes the canary"})
-	for began := time.Now(); !r.ahead.isOver(r.canary) && time.Since(began) < r.StartTimeout; {
-		if first, at := r.ahead.firstReady(choice.hosts); first != 0 && time.Since(at) >= canaryGrace {
-			r.canary, r.trials = first, append(except(r.trials, r.canary), first)
-			return choice.swap(waves, first), nil
-		}
-		r.waiting(began, fmt.Errorf("%s are taking snapshots", listed("host", slices.Concat(waves[0], choice.hosts))))
-		if err := cmp.Or(sleep(ctx, min(pollGap(began), canaryGrace/10)), r.paused()); err != nil {
-			return nil, err
-		}
-	}
-	return waves, nil
 }
 
 // meanSyncs returns each host's mean sync time since it started. It omits hosts with fewer than leastSyncs syncs.

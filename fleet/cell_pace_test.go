@@ -76,20 +76,24 @@ func TestASlowHostDelaysOnlyItsOwnCellInEveryKindOfRollout(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		f := startCellsOfThree(t, 2)
 		verify := f.write()
-		for _, run := range []func(*Client, context.Context, Rollout) error{(*Client).Forward, (*Client).Restart, (*Client).Back} {
+		for _, kind := range []struct {
+			run  func(*Client, context.Context, Rollout) error
+			slow afloat.HostID
+			want string
+		}{{(*Client).Forward, 5, "1,4,2,3,5,6"}, {(*Client).Restart, 4, "1,2,3,4,5,6"}, {(*Client).Back, 4, "1,2,3,4,5,6"}} {
 			log, othersDone := turnLog{t: t}, make(chan struct{})
 			c := f.clientHeldAt("drain", func(ctx context.Context, id afloat.HostID) error {
-				if id != 4 {
+				if id != kind.slow {
 					return nil
 				}
 				return awaitClosed(ctx, othersDone)
 			})
-			f.must(run(c, f.ctx, Rollout{OnEvent: func(e Event) {
+			f.must(kind.run(c, f.ctx, Rollout{OnEvent: func(e Event) {
 				if log.note(e); e.Phase == PhaseDone && e.Host == 3 {
 					close(othersDone)
 				}
 			}}))
-			if commaList(log.done) != "1,2,3,4,5,6" {
+			if commaList(log.done) != kind.want {
 				t.Errorf("the hosts were done in the order %v", log.done)
 			}
 		}
@@ -100,19 +104,19 @@ func TestASlowHostDelaysOnlyItsOwnCellInEveryKindOfRollout(t *testing.T) {
 
 func TestWavesDoNotOverlapWithASoakOrWithChosenHosts(t *testing.T) {
 	t.Parallel()
-	for name, r := range map[string]Rollout{"a soak": {Soak: time.Millisecond}, "a limit of one": {Limit: 1}, "chosen hosts": {Hosts: []afloat.HostID{1, 4, 2}}} {
+	for name, r := range map[string]Rollout{"a soak": {Soak: time.Millisecond}, "a limit of one": {Limit: 1}, "chosen hosts": {Hosts: []afloat.HostID{1, 4, 2, 5, 3}}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runTimed(t, func(t *testing.T) {
 				f, log := startCellsOfThree(t, 2), turnLog{t: t}
 				c := f.clientHeldAt("drain", func(ctx context.Context, id afloat.HostID) error {
-					if id != 4 {
+					if id != 5 {
 						return nil
 					}
 					return sleep(ctx, 10*time.Second)
 				})
 				r.OnEvent = log.note
-				if f.must(c.Forward(f.ctx, r)); commaList(log.done[:2]) != "1,4" {
+				if f.must(c.Forward(f.ctx, r)); commaList(log.done[:4]) != "1,4,2,5" {
 					t.Errorf("the hosts were done in the order %v", log.done)
 				}
 			})
@@ -120,7 +124,19 @@ func TestWavesDoNotOverlapWithASoakOrWithChosenHosts(t *testing.T) {
 	}
 }
 
-// Host 4 is still in the second wave, and host 8 in the third, when the rollout has to stop.
+func TestNoCellGetsASecondHostOfANewBuildBeforeEachHasComparedItsFirst(t *testing.T) {
+	t.Parallel()
+	runTimed(t, func(t *testing.T) {
+		f, log := startCellsOfThree(t, 3), turnLog{t: t}
+		takes := map[afloat.HostID]time.Duration{7: 10 * time.Second}
+		c := f.clientHeldAt("drain", func(ctx context.Context, id afloat.HostID) error { return sleep(ctx, takes[id]) })
+		if f.must(c.Forward(f.ctx, Rollout{OnEvent: log.note})); commaList(log.done[:3]) != "1,4,7" {
+			t.Errorf("the hosts were done in the order %v", log.done)
+		}
+	})
+}
+
+// Hosts 5 and 8 are still in the third wave, and host 3 in the fourth, when the rollout has to stop.
 func TestAHaltOrAPauseStopsEveryCellAndARerunBeginsWithTheHostsInHand(t *testing.T) {
 	t.Parallel()
 	for name, want := range map[string]error{"a halt": ErrRefused, "a pause": ErrPaused} {
@@ -132,10 +148,12 @@ func TestAHaltOrAPauseStopsEveryCellAndARerunBeginsWithTheHostsInHand(t *testing
 				reach := sync.OnceFunc(func() { close(ahead) })
 				c := f.clientHeldAt("drain", func(ctx context.Context, id afloat.HostID) error {
 					switch {
-					case id == 8:
+					case id == 3:
 						reach()
 						return sleep(ctx, 10*time.Second)
-					case id != 4:
+					case id == 8:
+						return errors.Join(awaitClosed(ctx, ahead), sleep(ctx, 10*time.Second)) // even after a failure
+					case id != 5:
 						return nil
 					case awaitClosed(ctx, ahead) == nil && errors.Is(want, ErrPaused):
 						_, err := f.submit(ctx, command{Op: opPause})
@@ -144,10 +162,10 @@ func TestAHaltOrAPauseStopsEveryCellAndARerunBeginsWithTheHostsInHand(t *testing
 					return final(errors.New("it will not be drained"))
 				})
 				f.mustFail(c.Forward(f.ctx, Rollout{OnEvent: log.note}), want)
-				if len(except(log.begun, 5, 6, 9)) != len(log.begun) {
+				if len(except(log.begun, 6, 9)) != len(log.begun) {
 					t.Errorf("hosts %v have begun", log.begun)
 				}
-				if claimed := must(f.head(f.ctx)).Claim.Hosts; !slices.Contains(claimed, 4) || len(except(claimed, 5, 6, 9)) != len(claimed) {
+				if claimed := must(f.head(f.ctx)).Claim.Hosts; !slices.Contains(claimed, 5) || len(except(claimed, 6, 9)) != len(claimed) {
 					t.Errorf("the claim has hosts %v", claimed)
 				}
 				f.must(f.Forward(f.ctx, Rollout{}))
@@ -162,7 +180,7 @@ func TestOtherCellsDoNotWaitUntilAHostIsTakenForDead(t *testing.T) {
 	t.Parallel()
 	runTimed(t, func(t *testing.T) {
 		f, log := startCellsOfThree(t, 2), turnLog{t: t}
-		kill := f.killAt(PhaseChecking, 4)
+		kill := f.killAt(PhaseChecking, 5)
 		var returned testenv.Once
 		c := f.newClient(ClientOptions{Patience: 10 * time.Second})
 		f.must(c.Forward(f.ctx, Rollout{OnEvent: func(e Event) {
@@ -171,8 +189,8 @@ func TestOtherCellsDoNotWaitUntilAHostIsTakenForDead(t *testing.T) {
 			}
 			if e.Phase == PhasePassedOver {
 				returned.Do(func() {
-					if f.must(f.start(4, "v1")); commaList(log.done) != "1,2,3" {
-						t.Errorf("hosts %v are done as host 4 is given up", log.done)
+					if f.must(f.start(5, "v1")); commaList(log.done) != "1,4,2,3" {
+						t.Errorf("hosts %v are done as host 5 is given up", log.done)
 					}
 				})
 			}

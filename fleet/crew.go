@@ -19,6 +19,11 @@ import (
 // it. Each cell then goes at its own pace. The hosts that are being worked on never share a group, and the fencing lock
 // lists all of them. See journal/design/stragglers.md.
 
+// A quiet cell is quick, and tests a build least. It must not be finished before a busy one has been compared at all, since
+// a rollback needs replicas of the old build. So a wave that brings a new build to some group may leave only one host in
+// stragglerShare behind.
+const stragglerShare = 10
+
 // crew tracks the hosts whose waves have begun and that are not finished yet.
 type crew struct {
 	jobs  errgroup.Group
@@ -119,6 +124,32 @@ func (r *roller) mayOverlap(wave []afloat.HostID) bool {
 	return tested && r.Soak == 0 && r.Limit > 1 && len(r.course.only) == 0 && len(except(wave, r.trials...)) == len(wave)
 }
 
+// mostLeftBehind returns how many hosts of waves[0] may be unfinished when the next wave begins.
+func (r *roller) mostLeftBehind(waves [][]afloat.HostID) int {
+	first, waiting := map[afloat.HostID]bool{}, map[afloat.HostID]bool{}
+	mark(first, waves[0])
+	mark(waiting, slices.Concat(waves...))
+	getsItsFirst := func(p Placement) bool {
+		return slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return first[id] }) &&
+			!slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return !waiting[id] })
+	}
+	if r.course.action == actionForward && slices.ContainsFunc(r.groups, getsItsFirst) {
+		return len(waves[0]) / stragglerShare
+	}
+	return len(waves[0])
+}
+
+func countUnfinished(turns []*turn) (count int) {
+	for _, t := range turns {
+		select {
+		case <-t.ended:
+		default:
+			count++
+		}
+	}
+	return count
+}
+
 // runWave records waves[0] in the fencing lock's state, and takes its hosts through their steps. If waves may overlap, it
 // returns no hosts as soon as a later wave has one that can begin. Otherwise it waits for every unfinished host, and
 // returns the hosts of the wave that were not postponed because of a dead host.
@@ -144,8 +175,8 @@ func (r *roller) runWave(ctx context.Context, c *crew, number int, waves [][]afl
 	if r.Soak > 0 && len(waves) > 1 {
 		r.ahead.urge(waves[1][:min(len(waves[1]), r.Limit)])
 	}
-	for peers := peersIn(r.groups); overlaps && r.interrupted() == nil; <-c.ended {
-		if c.hasOpening(waves[1:], peers) {
+	for peers, most := peersIn(r.groups), r.mostLeftBehind(waves); overlaps && r.interrupted() == nil; <-c.ended {
+		if countUnfinished(turns) <= most && c.hasOpening(waves[1:], peers) {
 			return nil, nil
 		}
 	}

@@ -77,7 +77,7 @@ func (r *roller) restartAll(ctx context.Context, plan Plan) error {
 	if err := r.recordRestart(ctx, r.course.restart); err != nil {
 		return err
 	}
-	if err := r.runWaves(ctx, plan.Waves, canaryChoice{}); err != nil {
+	if err := r.runWaves(ctx, plan.Waves); err != nil {
 		return err
 	}
 	return r.recordRestart(ctx, nil)

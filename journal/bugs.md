@@ -233,7 +233,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [flakes-121](bugs/flakes/flakes-121-fleets-on-overloaded-cores.md) | Four tests of fleets fail on overloaded cores. Not changed. |
 | [flakes-122](bugs/flakes/flakes-122-packets-that-no-host-sends.md) | The tests' hosts used segments of 64 KB, which the kernel held back. |
 | [flakes-123](bugs/flakes/flakes-123-a-table-that-a-compaction-had-just-begun.md) | A test damaged a table that a compaction had only begun. |
-| [flakes-124](bugs/flakes/flakes-124-a-mutex-stopped-the-fake-clock.md) | A wait for a mutex stopped the fake clock, so a test of a full disk hung. |
+| [flakes](bugs/flakes/flakes-a-mutex-stopped-the-fake-clock.md) | A wait for a mutex stopped the fake clock, so a test of a full disk hung. |
 | [flakes-124](bugs/flakes/flakes-124-a-status-of-several-instants.md) | A test took a status for the view of one instant. |
 | [flakes-100](bugs/flakes/flakes-100-a-log-read-too-early.md) | Three tests of the transport read the log before it was written. |
 | [flakes-101](bugs/flakes/flakes-101-a-run-of-short-waits.md) | A run of short waits sent a large write to a busy host too often. |
@@ -593,3 +593,6 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [Moves ignored memory, and the limit on replicas](bugs/fleet/large-4-moves-ignored-memory-and-the-limit.md)
 - [Adding groups cost their number squared](bugs/fleet/large-5-adding-groups-cost-their-square.md)
 - [Hosts that were dead long before a blackout cannot be excused](limits/impossible-to-excuse-dead-hosts.md)
+- [The idlest host became the canary, and quiet cells outran the comparison](bugs/fleet/speed-1-quiet-cells-outran-the-comparison.md)
+- [A switch back trusted an early reading of the log](bugs/storage/speed-2-a-switch-trusted-an-early-reading-of-the-log.md)
+- [A caught build's snapshots outlived it](bugs/fleet/speed-3-a-caught-builds-snapshots-outlived-it.md)

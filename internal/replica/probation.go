@@ -75,11 +75,11 @@ func (r *replica) seeksSuccessor() bool { return r.withholds() && r.node.Leads()
 const probationIntervals = 32
 
 // keepsTrustedSnapshot reports whether the replica puts off the snapshots that nobody has asked for, because its state
-// is not trusted yet. Below protocol level 3 its host can fall back to version 0.0.6, which knows no probation, and
-// serves whatever it finds. From the earlier snapshot and the log it computes a state of its own. That cannot help a
+// is not trusted yet. The former build may have to serve whatever it finds, if no peer is trusted either, or if it is
+// version 0.0.6. From the earlier snapshot and the log it computes a state of its own. That cannot help a
 // state machine with files of its own, and a disk that is filling needs the room.
 func (r *replica) keepsTrustedSnapshot() bool {
-	return r.onProbation && r.level.Protocol < raft.LevelQuery.Protocol && r.machine.Kind().Sync == nil && r.shard.space.Pressure == 0
+	return r.onProbation && r.machine.Kind().Sync == nil && r.shard.space.Pressure == 0
 }
 
 // sharesSnapshots reports whether peers may be given this replica's snapshots.

@@ -5,8 +5,8 @@ import "time"
 // A switch of backends reads all of the second backend from the device (reread.go), and a rollback waits for that on
 // each host in turn. So the reading can be asked for early, while other hosts take their turns. From then on the mirror
 // is verified as if the switch were pending: everything that it holds is read again, and so is each snapshot that
-// arrives. A switch that is requested within earlyReadingTime goes on from there. It still reads the files that only a
-// start needs, and compares all records.
+// arrives. A switch that is requested within earlyReadingTime does not read the shared snapshots again. It reads all
+// else, since the primary backend may have a sound copy of what has been damaged meanwhile.
 //
 // Nothing of this is saved. It ends with the mirror's session, and with a pause or a verification.
 

@@ -15,7 +15,7 @@ func (r *rig) readEarly() (withdraw func()) {
 	return withdraw
 }
 
-func TestASwitchDoesNotRepeatAnEarlyReading(t *testing.T) {
+func TestASwitchDoesNotRepeatAnEarlyReadingOfASharedSnapshot(t *testing.T) {
 	r := pacedStore(t)
 	const stored = sharedBytes + 300*10_000
 	took, verified := r.timed(func() { r.ReadEarly("flat"); r.drain() })
@@ -24,7 +24,7 @@ func TestASwitchDoesNotRepeatAnEarlyReading(t *testing.T) {
 	}
 	r.write(r.extend(1, 10, 100))
 	r.pass(earlyReadingTime - time.Minute)
-	if _, verified = r.timed(func() { r.migrate("flat") }); verified < 10*100 || verified > backend.ChunkBytes {
+	if _, verified = r.timed(func() { r.migrate("flat") }); verified < stored-sharedBytes || verified > stored-sharedBytes+backend.ChunkBytes {
 		t.Fatalf("the switch has verified %d bytes", verified)
 	}
 	r.crash(true)
@@ -43,7 +43,7 @@ func TestASwitchFinishesAnEarlyReadingFromAnyPoint(t *testing.T) {
 			}
 			r.migrate("flat")
 		})
-		if verified < stored || verified > stored+backend.ChunkBytes {
+		if verified < stored || verified > 2*stored-sharedBytes+backend.ChunkBytes { // The log may be read twice.
 			t.Fatalf("with %d steps before the switch, %d bytes were verified", steps, verified)
 		}
 	}
@@ -87,6 +87,15 @@ func TestAnEarlyReadingReadsTheDevice(t *testing.T) {
 				r.switchFindsDamage()
 			}
 		})
+	}
+}
+
+func TestASwitchFindsAnEntryThatWasDamagedAfterItsEarlyReading(t *testing.T) {
+	r := pacedStore(t)
+	r.readEarly()
+	r.must(r.disk.LoseSector(r.fileOf(r.current().Mirror, ".log"), 1<<20))
+	if r.switchFindsDamage(); r.Status().Authority == "flat" {
+		t.Fatalf("%+v", r.Status())
 	}
 }
 

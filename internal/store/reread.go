@@ -21,6 +21,18 @@ func (m *mirror) doubtAll() {
 	m.emptyCacheFirst()
 }
 
+// doubtUnshared is doubtAll, but leaves out the snapshots that both backends share. If one of those has been damaged since
+// it was read, a switch gives up no sound copy of it.
+func (m *mirror) doubtUnshared() {
+	for _, c := range m.shadows {
+		read := c.blob
+		if c.doubt(); read.linked {
+			c.blob = read
+		}
+	}
+	m.emptyCacheFirst()
+}
+
 // emptyCacheFirst makes the second backend leave the page cache before any more of it is verified.
 func (m *mirror) emptyCacheFirst() {
 	if m.cached = true; m.phase == verifying {

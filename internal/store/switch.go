@@ -106,7 +106,7 @@ func (m *mirror) intend(pending bool) {
 		return
 	}
 	if m.early.begun && m.stillShares() {
-		m.emptyCacheFirst()
+		m.doubtUnshared()
 		return
 	}
 	m.early = earlyReading{}

@@ -55,7 +55,7 @@ Going forward is not hurried. The restart has done that reading, and what is lef
 | A walk of its own over the snapshots, like the restores' | It leaves out the log, which is now up to a quarter of the bytes and dearer by the byte. |
 | **Begin the mirror's own pass early** | Chosen. The switch goes on from wherever that pass has come to. |
 
-**How old a reading may be.** It began at most 15 minutes before the switch was ordered, by the same run of the controller, in the same process, with the mirror open and not paused since. Otherwise the switch reads everything.
+**How old a reading may be.** It began at most 15 minutes before the switch was ordered, by the same run of the controller, in the same process, with the mirror open and not paused since. Otherwise the switch reads everything. [It always reads the log](../bugs/storage/speed-2-a-switch-trusted-an-early-reading-of-the-log.md).
 The files that only a start needs, the newest entries and all records are read after the order, as before. What is given up is that damage to a shared snapshot within those minutes is met by the old release's start, and mended from a peer and not from memory.
 Fifteen minutes are five turns on the slowest machines that we have seen.
 

@@ -1,7 +1,7 @@
-# Hosts take their snapshots beside the canary, and the first to finish is the canary
+# Hosts take their snapshots beside the canary
 
-**Decision.** Hosts take their snapshots from a rollout's start, in the order of their turns, a minority of each group at a time. If a host of the canary's wave has finished a second before the canary, it takes the canary's place.
-**Holds:** yes.
+**Decision.** Hosts take their snapshots from a rollout's start, in the order of their turns, a minority of each group at a time.
+**Holds:** yes. The first host to finish also became the canary (fb7693fa), but [that chose the idlest](../bugs/fleet/speed-1-quiet-cells-outran-the-comparison.md), and was removed.
 **Code:** `fleet/ahead.go`, `fleet/canary.go`.
 
 ## The problem
@@ -17,7 +17,7 @@ A host began its snapshots when the wave before it did, which is too late if the
 | All hosts at the start | The least waiting. But every voter of a group then writes its state at once, so no quorum is left alone. With `--limit 16` and 600 hosts, the last logs would have grown again for 20 minutes. |
 | **A minority of each group at a time, and five times the limit ahead** | Chosen. With five voters and a turn t, nobody waits unless snapshots take over 2.5 t. A host also begins once the peer before it has its turn, so it is never later than before, and a slow host holds up no peer's snapshots for long. |
 | Always the canary with the quickest syncs | Syncs say little about a host with more work, and the plan would differ from the run for no reason. |
-| **The first to finish its snapshots** | Chosen. It measures the very work that all wait for, and costs nothing, since that wave's snapshots are due anyway. The second of grace keeps the plan's canary among equals. |
+| The first to finish its snapshots | Chosen at first. It measures the very work that all wait for, and costs nothing, since that wave's snapshots are due anyway. The second of grace keeps the plan's canary among equals. |
 
 If the planned canary takes S and the quickest host Q, five zones took S + 6 t. They now take the greater of Q + 6 t and S + 5 t, so the change never loses.
 With `--soak` neither applies, since a soak is far longer than any snapshot. A canary that has begun, has failed or is on probation stays.

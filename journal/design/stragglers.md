@@ -46,6 +46,7 @@ The next wave is now claimed as soon as any later host has no unfinished peer. T
 
 - **The checks between waves** belong to the turns. Each host first looks for crashes among all that were rolled, as it did within a wave. One that has waited for a peer also ends the period of the check for worse service, if that is due.
 - **A build can reach a whole cell early.** That stays true. But the canary has passed by then, and each group is compared at each of its hosts' turns, whatever the other cells do. An operator who wants to see a whole zone at work has `--soak`.
+  That argument was wrong, since [a quiet canary proves little](../bugs/fleet/speed-1-quiet-cells-outran-the-comparison.md). A wave with some group's first new replica now leaves only a tenth behind.
 
 It now also holds for going back and for a rolling restart. A wave still ends before the next if it has a canary, or a host on which a program has failed or was caught, and with `--limit 1` or `--hosts`. While a dead host waits to be replaced, waves do not overlap either, since replicas move only between them.
 

@@ -48,6 +48,23 @@ func TestAFallbackToABuildWithoutProbationFindsNoStateOfTheCanary(t *testing.T) 
 	})
 }
 
+func TestAReplicaOnProbationKeepsItsSnapshotAtTheNewestLevel(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		former := with(soundBuild, unwaryBuild.Configure)
+		c := startGroup(t, 3, 3, former)
+		newest := afloat.Level{Protocol: 3, App: 1}
+		check(t, c.Leader(1).Upgrade(t.Context(), newest))
+		c.Eventually("host 3 is at that level", func() bool { return c.Host(3).Group(1).Level() == newest })
+		c.Restart(3, with(faultyBuild, func(c *afloat.Config) { c.Probation, c.KeepLogBytes = []string{"tally"}, fallbackLogBytes }))
+		first := statusOf(t, c.Host(3).Group(1)).Snapshot
+		writeLogs(t, c, 16)
+		c.Eventually("a peer has taken a snapshot", func() bool { return statusOf(t, c.Host(1).Group(1)).Snapshot > first+8 })
+		c.Restart(3, former)
+		wantCount(t, c.Host(3).Group(1), 16)
+	})
+}
+
 func TestTheLogOfAReplicaOnProbationIsBounded(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {

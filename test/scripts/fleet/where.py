@@ -100,10 +100,8 @@ def rollouts(operator):
     for text, at in zip(re.split(r"^== ", (operator.folder / "rollout.log").read_text(), flags=re.M)[1:], began):
         name = text.split()[0].removesuffix("-wave")
         name, steps = "forward again" if name == "forward" and "back" in found else name, collections.defaultdict(list)
-        for hours, minutes, seconds, host, step in re.findall(r"^(\d\d):(\d\d):(\d\d) (?:host (\d+): |(?=snapshotting))([\w-]+)", text, re.M):
+        for hours, minutes, seconds, host, step in re.findall(r"^(\d\d):(\d\d):(\d\d) host (\d+): ([\w-]+)", text, re.M):
             now = at + (int(hours) * 3600 + int(minutes) * 60 + int(seconds) - at) % DAY
-            if host and "" in steps:  # The canary was chosen by its snapshots, which count as its first step.
-                steps[host] = steps.pop("")
             if step != "done":
                 steps[host].append((step, now))
             elif taken := steps.pop(host, None):

@@ -1,4 +1,4 @@
-# flakes-124: a mutex stopped the fake clock
+# A mutex stopped the fake clock
 
 **Who found it.** CI, which refused a whole delivery for it.
 
