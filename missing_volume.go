@@ -26,19 +26,21 @@ func (h *Host) checkVolume() error {
 	return nil
 }
 
-// missingVolume returns a mount point at or above dir that the table wanted has and the table present lacks, or "".
-func missingVolume(dir, wanted, present string) string {
-	mounted := mountPoints(present)
+// missingVolume returns the deepest mount point at or above dir that the table wanted has, if the table present lacks
+// it, or else "". Those above it do not hold the store.
+func missingVolume(dir, wanted, present string) (deepest string) {
 	dir, _ = filepath.Abs(dir)
 	dir, _ = filepath.EvalSymlinks(dir)
 	for _, point := range mountPoints(wanted) {
 		// A point is not resolved, since it may be on a file system that hangs. One that is written as a link is missed.
-		point = filepath.Clean(point)
-		if len(mounted) > 0 && point != "/" && strings.HasPrefix(dir+"/", point+"/") && !slices.Contains(mounted, point) {
-			return point
+		if point = filepath.Clean(point); point != "/" && strings.HasPrefix(dir+"/", point+"/") && len(point) > len(deepest) {
+			deepest = point
 		}
 	}
-	return ""
+	if mounted := mountPoints(present); len(mounted) == 0 || slices.Contains(mounted, deepest) {
+		return ""
+	}
+	return deepest
 }
 
 // mountPoints returns the second column of a table in the format of fstab.

@@ -43,3 +43,19 @@ func TestNoStoreBeneathAVolumeThatIsNotMountedIsAcceptedOrFoundsACluster(t *test
 		}
 	}
 }
+
+func TestOnlyTheDeepestVolumeAboveAStoreMustBeMounted(t *testing.T) {
+	inner, err := filepath.EvalSymlinks(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	outer := filepath.Dir(inner)
+	entry := func(point string) string { return "volume " + point + " ext4 nofail 0 2\n" }
+	for _, wanted := range []string{entry(outer) + entry(inner), entry(inner) + entry(outer)} {
+		for mounted, want := range map[string]string{inner: "", outer: inner, "/": inner} {
+			if got := missingVolume(inner, wanted, entry(mounted)); got != want {
+				t.Errorf("with only %s mounted, %q is missing, want %q", mounted, got, want)
+			}
+		}
+	}
+}
