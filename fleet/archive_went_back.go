@@ -41,13 +41,19 @@ func (a *archiver) stopIfWentBack(ctx context.Context, at *instant, last *timeli
 	if !at.mostHosts(copies[n].Group, func(up time.Duration) bool { return up != 0 && restarted(up) }) {
 		return fmt.Errorf("%s, or archive to a new place to give them up. The fleet is not fenced, since hosts of version 0.1.0 do not say when they started", why)
 	}
-	switch err := a.orderFence(ctx, a.cluster, 0, fenceOrder{last.ClusterID, Fencing{Stamp: last.Time.UnixMilli(), Why: why}}); {
+	return wentBackError(why, a.orderFence(ctx, a.cluster, 0, fenceOrder{last.ClusterID, Fencing{Stamp: last.Time.UnixMilli(), Why: why}}))
+}
+
+// wentBackError says how the fleet stands, and what to do, after an attempt to fence it has returned err.
+func wentBackError(why string, err error) error {
+	remedy := why + ", or run `afloat fence --undo` to give them up"
+	switch {
 	case errors.Is(err, ErrFenceLifted):
 		return nil
-	case err != nil:
-		return fmt.Errorf("%s, or archive to a new place to give them up. The fleet is not fenced: %w", why, err)
+	case err != nil: // Some hosts may have the order, from this attempt or an earlier one, and only its undoing frees them.
+		return fmt.Errorf("%s. Until then the hosts that have been told are fenced, but others may still serve: %w", remedy, err)
 	}
-	return fmt.Errorf("%s, or run `afloat fence --undo` to give them up. Until then the fleet is fenced, and serves no client", why)
+	return fmt.Errorf("%s. Until then the fleet is fenced, and serves no client", remedy)
 }
 
 // mostHosts reports whether most of a group's paused hosts have run for a time that passes a test.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -98,6 +99,16 @@ func TestAnArchiverFencesAFleetWhoseDisksWereAllPutBack(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// An attempt that fails for one host has told the others. The script fixes2/3 follows the advice on real hosts.
+func TestAnArchiverThatHasFencedSomeHostsSaysHowToUndoThat(t *testing.T) {
+	t.Parallel()
+	cause := errors.New("the build of host 3 cannot be fenced")
+	err := wentBackError("group 1 lacks writes", final(cause))
+	if said := err.Error(); !errors.Is(err, cause) || strings.Contains(said, "not fenced") || !strings.Contains(said, "afloat fence --undo") {
+		t.Errorf("the archiver says: %s", said)
 	}
 }
 
