@@ -106,10 +106,21 @@ func TestInitFoundsNoSecondClusterOnAnchoredHostsThatHaveLostTheirDisks(t *testi
 		rebootAllWithoutDisks(t, c, build)
 		wantErr(t, c.Host(1).Init(c.Context()), afloat.ErrExists)
 
-		notes, err := filepath.Glob(anchors + "/host-1-*.store")
+		notes, err := filepath.Glob(anchors + "/host-1-*.init")
 		check(t, err)
 		check(t, os.Remove(notes[0])) // as the error advises
 		check(t, c.Host(1).Init(c.Context()))
+	})
+}
+
+func TestTwoClustersShareAFolderForTheirAnchors(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		anchors := afloattest.RuntimeDir(t)
+		build := with(oldBuild, func(c *afloat.Config) { c.AnchorDir = anchors })
+		first, second := startGroup(t, 3, 3, build), startGroup(t, 3, 3, build)
+		write(t, first.Leader(1), 1)
+		write(t, second.Leader(1), 1)
 	})
 }
 

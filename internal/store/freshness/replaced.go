@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"path/filepath"
-	"strings"
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/store/record"
@@ -35,24 +34,6 @@ func (a *Anchor) NameLastStore(r *record.Record) error {
 		return fmt.Errorf("name the accepted store beside the anchor: %w", err)
 	}
 	return nil
-}
-
-// FormerStore returns the path of a file at [LastStorePath], for this host and any cluster, or "" if there is none.
-func (a *Anchor) FormerStore() (string, error) {
-	r := a.owner.Record()
-	if r.AnchorDir == "" {
-		return "", nil
-	}
-	list, err := a.FS.List(r.AnchorDir)
-	if err != nil {
-		return "", fmt.Errorf("read the anchor's folder: %w", err)
-	}
-	for _, info := range list {
-		if strings.HasPrefix(info.Name, fmt.Sprintf("host-%d-", r.Host)) && strings.HasSuffix(info.Name, ".store") {
-			return filepath.Join(r.AnchorDir, info.Name), nil
-		}
-	}
-	return "", nil
 }
 
 // forgetLastStore deletes the file at [LastStorePath] when the store stops using its anchor folder, since nothing would

@@ -6,7 +6,7 @@
 
 **The cause.** `Init` looked only at the peers in its configuration.
 
-**The fix.** A host that knows no peer first listens for two election timeouts, as the adapter for hashicorp/raft already did, and the cluster's other hosts call it meanwhile. And `Init` fails if the anchor's folder names an earlier store of this host, or [beneath a volume that is not mounted](losses-10-stores-beneath-a-missing-volume.md). The anchor also keeps the adapter's `Import` from running again.
+**The fix.** A host that knows no peer first listens for two election timeouts, as the adapter for hashicorp/raft already did, and the cluster's other hosts call it meanwhile. And `Init` fails if the anchor's folder has [the note of an earlier call](fixes2-4-a-shared-anchor-refused-init.md), or [beneath a volume that is not mounted](losses-10-stores-beneath-a-missing-volume.md). The anchor also keeps the adapter's `Import` from running again.
 
 **What is left.** Without anchors, hosts that have all rebooted without their disks are what new hosts are, and on those `Init` must succeed. The same holds for one host that knows no peer, and that none reaches in time.
 
