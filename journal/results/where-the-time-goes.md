@@ -3,13 +3,77 @@
 The main job on rented virtual machines of one core each. Their traffic goes through tunnels that use that core, their processors differ by up to a factor of two, and the hypervisor withholds from none to 70% of one.
 **So compare a figure only with others of its own run.** [`where.py`](../../test/scripts/fleet/where.py) makes the tables from samples that each machine takes every 2 s.
 
+## After the work on speed, on thirty hosts
+
+**Two fleets, each of thirty hosts with 200 groups, 151 GB and 7,500 writes a second, rolled to fc543758 with two more hosts dead. One began on the real v1 of 23a0a9ec, and one on this tree's. In each, a rack of four lost power, a zone went back and forward, the commit ended, and all lost power with those two still dead.
+Of 28.4 million answers none was wrong, every key was read back, no request failed outside the blackout, and no pause exceeded 0.72 s. So both passed.**
+
+[The question](../testing/questions-for-many-machines.md#fifth-which-of-the-gains-in-a-rollouts-speed-hold-when-each-host-has-one-busy-core) was asked once, for 43 core-hours. No machine was left out, and no step was repeated. [All tables](thirty-hosts-tables.md) are as `report.py` made them.
+The column for 0.1.0 is [an earlier run](#the-releases-code-on-thirty-hosts), from 0.0.6, on other machines, without the four slowest. The limits are counted as there. A rollout's seconds run from its first host's first step.
+
+| | limit | 0.1.0 | aim | from the real 0.1.0 | from this tree's v1 |
+|---|---|---|---|---|---|
+| forward, s | 19 | 499 | 200 | 469, **missed** | 264, **missed** |
+| a zone back, s | 1.8 | 277 | 70 | 100, **missed** | 68 |
+| that zone forward again, s | 1.8 | 187 | 70 | 73, **missed** | 55 |
+| commit, s | 1.8 | 214 | 30 | 78, **missed** | 51, **missed** |
+| all groups serve after a blackout, s | 1.8 | 31 | 15 | 13 | 15 |
+| the floor's p99, ms | | 19 | | 43 | 25 |
+| p99 at rest over the floor's: on v1, mirrored, committed | 1 | 2.9, 2.2, 3.1 | 2 | 3.3 on 0.1.0's code, 1.2, 1.3 | 1.2, 1.8, 2.0 |
+| p99 of the worst 10 s, over the floor's | 1 | 8.2 | 3 | 8.4, **missed**; 2.3 once no host ran 0.1.0 | 3.0 |
+| a host's share of its core at rest, % | 6 | 25 to 31 | 12 | 24 on 0.1.0's code, 25, 23; **missed** | 19, 23, 21; **missed** |
+
+The ratios of p99 are rough. Each floor was measured once, for a minute, and on ten machines [it drifted from 19 to 56 ms](../design/the-core-at-rest.md). The earlier blackout also lost a host for good, which these did not.
+
+The last five columns below are percent of the hosts' cores until 90% had finished.
+
+| phase | half | 90% | last | Afloat | sending | disk | stolen | idle |
+|---|---|---|---|---|---|---|---|---|
+| from 0.1.0: forward | 216 | 379 | 469 | 30 | 32 | 2 | 8 | 23 |
+| back | 80 | 100 | 100 | 28 | 30 | 2 | 5 | 29 |
+| forward again | 52 | 73 | 73 | 32 | 29 | 2 | 7 | 26 |
+| commit | 57 | 63 | 77 | 29 | 29 | 2 | 7 | 29 |
+| blackout, until a host has loaded | 23 | 61 | 177 | 37 | 27 | 4 | 9 | 20 |
+| from this tree: forward | 135 | 189 | 264 | 28 | 27 | 3 | 8 | 29 |
+| back | 64 | 68 | 68 | 28 | 27 | 3 | 7 | 30 |
+| forward again | 39 | 55 | 55 | 29 | 26 | 2 | 8 | 29 |
+| commit | 45 | 49 | 51 | 29 | 27 | 2 | 8 | 30 |
+| blackout, until a host has loaded | 27 | 41 | 68 | 42 | 23 | 4 | 13 | 13 |
+
+| the median host's step, s | 0.1.0 | from the real 0.1.0 | from this tree's v1 |
+|---|---|---|---|
+| the canary's whole turn | 126 | 75 | 53 |
+| loading, going forward | 20 | 18 | 14 |
+| comparing | 12 | 13 | 4 |
+| reading for a switch back | 69 | 7 | 9 |
+| loading, going back | 33 | 23 | 21 |
+
+**Why the last ones were last.** Going forward they were slower machines. From 0.1.0, the last host had lost 21% of its time and loaded for 108 s, and another host took 92 s for its snapshots. From this tree, the last had lost 17%, and loaded for 45 s. The same host 25 ended the first fleet's commit and blackout.
+
+**What each change gained alone** is in [fewer readings](../design/fewer-readings.md), [loading](../design/loading.md), [quick comparisons](../design/quick-comparisons.md), [stragglers](../design/stragglers.md#each-change-alone) and [the core at rest](../design/the-core-at-rest.md).
+
+### What stands in the way of the aims
+
+1. **Forward: five turns in a row, in the slowest cell.** A median turn is 25 s, so a cell of median machines is done about 150 s after the start. A cell cannot go faster than its slowest machine, since only one of its hosts may be out. Half of the hosts were done after 135 s, and the last tenth took 75.
+2. **Loading is over half of a turn, and the core is then 3% idle.** Afloat gets 48% of the core meanwhile, and reads 173 MB/s. In a profile, restores were 52% of its samples, nearly all copying into fresh pages, reads and CRCs. Only a state machine that serves from its files avoids that.
+3. **From 0.1.0, the old hosts' own work.** Their snapshots have no quick sum, they compare by SHA-256, they take snapshots at the old pace, and their p99 is 0.1.0's. A new build cannot change that.
+4. **Commit: the slowest host, twice.** From this tree, all but 8 groups were compared within 16 s, the last group and the rehearsal took 19 s more, and the last host took 15 s to delete its mirror.
+5. **The core at rest.** [The cost is spread thin](../design/the-core-at-rest.md), and batching longer raises the median write, which is already 11 ms where the floor's is 6.
+
+### What these runs do not show
+
+- **They came before [two rules were taken back](../bugs/fleet/speed-1-quiet-cells-outran-the-comparison.md).** The canary is no longer the first host to have its snapshots, which it was from 0.1.0. And the first whole wave must now end before the next begins. That wave took 59 and 30 s, which bounds what the second rule can add going forward.
+- Later changes to admission, and to the order in which replicas load, were not in them either.
+- A zone goes back in two runs of the controller with `--soak`, so reading early had no part.
+- They had no certificates, no capped disks and no kit. The load was not raised until the fleet fell behind.
+
 ## The release's code, on thirty hosts
 
 **Thirty hosts with 200 groups, 148 GB and 7,500 writes a second rolled from the real v1 of 4e5f285d to e578f9a, with two more hosts dead. A rack of four lost power, a zone went back and forward, the commit ran to its end, and all lost power, after which one more host stayed dead.
 Of 17.6 million answers none was wrong, all 450,647 keys were read back, and no request failed outside the blackout. So the run passed. It missed every aim for latency.**
 
 [The question](../testing/questions-for-many-machines.md#third-does-the-code-that-is-released-pass-the-whole-scenario-and-what-is-its-p99-beside-the-floors) was asked once, for 24 core-hours. It is a twentieth of the full size, with the same data and load for each host, since the budget allowed no second run of 600.
-[The record](../../docs/results/fleet-30.json) and [the plot](../../docs/results/fleet-30.svg) are as `report.py` made them. No step was repeated, and no host restarted unplanned. The driver had its defaults, but for `--limit 200`.
+[The record](fleet-30-of-0.1.0.json) and [the plot](fleet-30-of-0.1.0.svg) are as `report.py` made them. No step was repeated, and no host restarted unplanned. The driver had its defaults, but for `--limit 200`.
 
 The median machine read 3,103 MB/s, wrote 2,184, hashed 1,585 and sent 106. V is a host's 2.75 GB of values. The limit gives the whole core to the phase, where the floor leaves 46% of it idle.
 The last five columns are percent of the hosts' cores until 90% had finished, as [below](#full-size). Here a rollout's seconds run from its first host's first step.
@@ -26,7 +90,17 @@ The last five columns are percent of the hosts' cores until 90% had finished, as
 | blackout, until a host has loaded | 83 | 1.7 | read and hash V | 43 | 68 | 83 | 45 | 26 | 3 | 13 | 9 |
 | read-back, by one generator | 33 | 5.2 | V / 5 through each host's network | | | 33 | 20 | 33 | 0 | 11 | 37 |
 
-[The manual](../../docs/results/README.md#larger-runs) has the typical write and the slowest 1% in each phase.
+| writes, ms | p50 | p99 | p99 of the worst 10 s | longest pause |
+|---|---|---|---|---|
+| the floor, on the same machines | 6.5 | 19 | 24 | 131 |
+| at rest on version 0.0.6 | 11.8 | 55 | 70 | 220 |
+| going forward | 14.6 | 53 | 143 | 482 |
+| the rack's power cut | 13.8 | 44 | 56 | 305 |
+| a zone back | 14.6 | 50 | 84 | 400 |
+| that zone forward | 16.1 | 74 | 156 | 529 |
+| retiring a dead host | 16.9 | 88 | 113 | 950 |
+| the commit | 14.6 | 59 | 131 | 896 |
+| at rest after the commit | 10.8 | 58 | 76 | 351 |
 
 | | aim | measured | |
 |---|---|---|---|
