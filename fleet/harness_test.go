@@ -96,6 +96,7 @@ type testFleet struct {
 	deaf       atomic.Bool     // release v2 starts, but shares no dialect with v1
 	slow       testenv.RWMutex // while it is held, pebble reads nothing back
 	rotten     atomic.Bool     // pebble reads back other bytes than it was given
+	shares     bool            // pebble is not wrapped, so it shares snapshot files with flat, and ignores slow and rotten
 }
 
 // newFleet describes hosts in as many zones as there are replicas. It starts none.
@@ -236,6 +237,9 @@ func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
 
 func (f *testFleet) pebble() backend.Driver {
 	d := pebble.Driver(pebble.WithMemory(1 << 20))
+	if f.shares {
+		return d
+	}
 	return backend.Driver{Name: d.Name, Open: func(o backend.Options) (backend.Backend, error) {
 		b, err := d.Open(o)
 		if err != nil {

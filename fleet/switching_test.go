@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -75,19 +76,43 @@ func (f *testFleet) verifiedBytes(id afloat.HostID) int64 {
 	return f.agent(id).Host().Storage().Status().VerifiedBytes
 }
 
+const paddingBytes = 128 << 10
+
+// paddedCounter has a snapshot that is far larger than its log.
+type paddedCounter struct{ counter }
+
+func (c *paddedCounter) Snapshot(at afloat.Point) func(io.Writer) error {
+	write := c.counter.Snapshot(at)
+	return func(w io.Writer) error {
+		if _, err := w.Write(make([]byte, paddingBytes)); err != nil {
+			return err
+		}
+		return write(w)
+	}
+}
+
+func (c *paddedCounter) Restore(at afloat.Point, r io.Reader) error {
+	if _, err := io.CopyN(io.Discard, r, paddingBytes); err != nil {
+		return err
+	}
+	return c.counter.Restore(at, r)
+}
+
 func TestOnlyTheRollbackThatHasOrderedAnEarlyReadingReliesOnIt(t *testing.T) {
 	for _, byOperator := range []bool{false, true} {
 		t.Run(fmt.Sprint("an operator switches: ", byOperator), func(t *testing.T) {
 			t.Parallel()
 			testenv.Run(t, func(t *testing.T) {
-				const logBytes = 128 << 10
-				f := startFleet(t, 3, 1, 3, "v1")
+				f := newFleet(t, 3, 1, 3)
+				pad := func(k *afloat.Kind) { k.New = func(afloat.GroupID) afloat.StateMachine { return new(paddedCounter) } }
+				f.amendRelease, f.shares = map[string]func(*afloat.Kind){"v1": pad, "v2": pad}, true
+				f.up("v1").awaitHealth()
 				f.must(f.Forward(f.ctx, Rollout{}))
-				_, err := f.onGroup(1, func(g *afloat.Group) ([]byte, error) { return g.Propose(f.ctx, make([]byte, logBytes)) })
+				_, err := f.onGroup(1, func(g *afloat.Group) ([]byte, error) { return g.Propose(f.ctx, []byte{1}) })
 				f.must(err)
 				before := map[afloat.HostID]int64{}
 				for id := afloat.HostID(1); id <= 3; id++ {
-					f.awaitStatus("the write is verified", func(Status) bool { return f.verifiedBytes(id) >= logBytes })
+					f.must(f.agent(id).Host().Group(1).Snapshot(f.ctx))
 					before[id] = f.verifiedBytes(id)
 				}
 				var second afloat.HostID
@@ -97,7 +122,7 @@ func TestOnlyTheRollbackThatHasOrderedAnEarlyReadingReliesOnIt(t *testing.T) {
 					if e.Phase == PhaseChecking && !slices.Contains(hosts, e.Host) {
 						if hosts = append(hosts, e.Host); len(hosts) == 2 {
 							second = e.Host
-							f.awaitStatus("the host has read early", func(Status) bool { return f.verifiedBytes(second) >= before[second]+logBytes })
+							f.awaitStatus("the host has read early", func(Status) bool { return f.verifiedBytes(second) >= before[second]+paddingBytes })
 							if before[second] = f.verifiedBytes(second); byOperator {
 								f.must(f.Migrate(f.ctx, second, "flat", "", nil))
 								reread = f.verifiedBytes(second) - before[second]
@@ -108,7 +133,7 @@ func TestOnlyTheRollbackThatHasOrderedAnEarlyReadingReliesOnIt(t *testing.T) {
 						reread = f.verifiedBytes(second) - before[second]
 					}
 				}}))
-				if reread >= logBytes != byOperator {
+				if reread >= paddingBytes != byOperator {
 					t.Errorf("host %d has read %d bytes for its switch", second, reread)
 				}
 				f.expectAll("v1", "flat", "pebble")

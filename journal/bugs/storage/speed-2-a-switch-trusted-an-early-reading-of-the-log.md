@@ -8,4 +8,4 @@
 
 **The fix.** It now stands only for shared snapshots, and the switch reads the log again. That costs one more reading of the log.
 
-**The test.** `TestASwitchFindsAnEntryThatWasDamagedAfterItsEarlyReading`. Two tests that count the bytes of a switch now allow for the log.
+**The test.** `TestASwitchFindsAnEntryThatWasDamagedAfterItsEarlyReading`. Two tests that count the bytes of a switch now allow for the log. The fleet's test of early readings now counts a shared snapshot in place of the log.
