@@ -60,6 +60,8 @@ type ReplicaChecksum struct {
 type markedChecksum struct {
 	ReplicaChecksum
 	Results []status.ResultMark `json:"results,omitempty"`
+	// Replies are sent only if they are asked for: see replies.go.
+	Replies []status.Reply `json:"replies,omitempty"`
 	// Quick is [status.Checksum.Quick] in hexadecimal, if a plan has asked for it. Checksum may then be empty. HeedsPlans
 	// is false up to version 0.1.0.
 	Quick      string `json:"quick,omitempty"`
@@ -230,7 +232,7 @@ func noChecksum(host afloat.HostID, index uint64, err error) markedChecksum {
 //
 // hosts[0] is asked first, although all hosts hash at the same time. The other hosts send only the hashes for entries
 // that hosts[0] also covers, and their timeout is scaled to the time that it took.
-func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, leader afloat.HostID, hosts []afloat.HostID, quick bool,
+func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, leader afloat.HostID, hosts []afloat.HostID, quick, replies bool,
 ) ([]markedChecksum, []error, error) {
 	query, timeout := url.Values{}, checksumTimeout+callTimeout
 	if quick {
@@ -249,7 +251,9 @@ func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, lead
 		return nil, nil, err
 	}
 	sums, errs := make([]markedChecksum, len(hosts)), make([]error, len(hosts))
-	query.Set("results_from", "")
+	if query.Set("results_from", ""); replies {
+		query.Set("replies", "")
+	}
 	if sums[0], errs[0] = ask(hosts[0], started.Index, timeout); errs[0] != nil {
 		return nil, nil, errs[0]
 	}
@@ -328,6 +332,9 @@ func (a *Agent) serveChecksum(r *http.Request) (any, error) {
 	if st, err := g.Status(ctx); err == nil {
 		answer.Original, answer.Teacher = a.lineage.of(&st)
 		answer.Varies = a.declaresVaryingSnapshots(st.Kind)
+	}
+	if r.URL.Query().Has("replies") {
+		answer.Replies = sum.Replies
 	}
 	if query := r.URL.Query(); query.Has("results_from") {
 		from, _ := strconv.ParseUint(query.Get("results_from"), 10, 64) // Without a number it means all.

@@ -42,6 +42,8 @@ type comparison struct {
 	varies, contested bool
 	// entries is how many log entries the replica of the host under test has applied commands from since it started.
 	entries uint64
+	// otherReplies has the replicas of the old build, if the host under test keeps other replies for retries than they.
+	otherReplies []afloat.HostID
 }
 
 // worst returns the more serious of the verdicts on the states and on the results.
@@ -99,6 +101,8 @@ type comparer struct {
 	returned []afloat.HostID
 	// skipsProbation leaves out the replicas of hosts that are on probation, whose new build is not yet trusted.
 	skipsProbation bool
+	// asksReplies has the replies that are kept for retries compared too.
+	asksReplies bool
 	// calm, unless nil, is a recent survey, by which peers may be spared the hashing: see [comparer.spared].
 	calm *survey
 
@@ -175,7 +179,7 @@ func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica, 
 		spared = c.spared(lead)
 	}
 	hosts := append([]afloat.HostID{c.subject}, except(c.worthAsking(except(lead.members(), c.subject)), spared...)...)
-	answers, errs, err := c.gatherChecksums(ctx, p.Group, lead.Leader, hosts, way.quick)
+	answers, errs, err := c.gatherChecksums(ctx, p.Group, lead.Leader, hosts, way.quick, c.asksReplies)
 	if err != nil {
 		return nil, err
 	}
@@ -221,7 +225,7 @@ func (c *comparer) judgeAnswers(ctx context.Context, group afloat.GroupID, lead 
 	}
 	sums = slices.DeleteFunc(sums, func(sum markedChecksum) bool { return sum.Waived != answers[0].Waived })
 	result.participants = len(sums)
-	result.trails = sharedTrails(sums)
+	result.trails, result.otherReplies = sharedTrails(sums), result.keptOtherReplies(sums)
 	result.state, result.results = result.judgeStates(sums), result.judgeResults(result.trails)
 	result.contested = slices.ContainsFunc(sums, func(sum markedChecksum) bool { return sum.Disputed })
 	if result.varies = slices.ContainsFunc(sums, func(sum markedChecksum) bool { return sum.Varies }); result.varies {

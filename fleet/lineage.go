@@ -1,6 +1,9 @@
 package fleet
 
 import (
+	"cmp"
+	"encoding/json"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,7 +18,17 @@ import (
 //
 // The host notes the last snapshot that each replica has received, and then confirms with a linearizable read that no
 // rollout is open. A replica that has received no snapshot since then is "original". A host that starts during a
-// rollout has no such evidence, and so has no original replica.
+// rollout has no such evidence, and so has no original replica. What it does learn in time, that a replica has received
+// a snapshot from the new build, it notes in its store.
+
+// taughtNote is the key under which the store keeps its [taught].
+const taughtNote = "taught"
+
+// taught has the hosts of a new build from which replicas last received a snapshot, in the rollout from the build From.
+type taught struct {
+	From     string                           `json:"from"`
+	Teachers map[afloat.GroupID]afloat.HostID `json:"teachers,omitempty"`
+}
 
 // The host makes a linearizable read of the fleet directory after a replica receives a snapshot, to confirm that no
 // rollout is open. While such reads follow one another, the pause between them doubles from leastLineagePause to
@@ -28,13 +41,23 @@ type lineage struct {
 	// until such a moment has been confirmed.
 	settled atomic.Pointer[map[afloat.GroupID]status.Received]
 	// outdated means that a replica may have received a snapshot since settled was stored. news is signaled when that
-	// happens, and again for each new directory without a rollout.
+	// happens, and again for each new directory meanwhile.
 	outdated atomic.Bool
 	news     chan struct{}
+	// taught is what the store has noted. examined has the teachers that have been considered for that.
+	taught   atomic.Pointer[taught]
+	examined atomic.Pointer[map[afloat.GroupID]afloat.HostID]
 }
 
-// watch hooks into events to notice received snapshots. It must be called before the host starts.
-func (l *lineage) watch(events *afloat.Events) {
+// watch reads the store's note, and hooks into the host's events to notice received snapshots. It must be called before
+// the host starts.
+func (l *lineage) watch(config *afloat.Config) {
+	events, noted := &config.Events, new(taught)
+	if data, err := afloat.ReadNote(*config, taughtNote); err == nil {
+		_ = json.Unmarshal(data, noted) // Without it the replicas are still not original.
+	}
+	l.taught.Store(noted)
+	l.examined.Store(&noted.Teachers)
 	l.news = make(chan struct{}, 1)
 	l.outdated.Store(true)
 	theirs := events.Snapshot
@@ -50,9 +73,20 @@ func (l *lineage) watch(events *afloat.Events) {
 }
 
 func (l *lineage) follow(dir *Directory) {
-	if dir.Rollout == nil && l.outdated.Load() {
+	if noted := l.taught.Load(); dir.Version > 0 && noted.From != dir.startingBuild() {
+		l.taught.Store(&taught{From: dir.startingBuild()})
+	}
+	if l.outdated.Load() {
 		nudge(l.news)
 	}
+}
+
+// startingBuild returns the build on which most hosts began the open rollout, or "".
+func (d *Directory) startingBuild() string {
+	if d.Rollout == nil {
+		return ""
+	}
+	return d.Rollout.start(mostHosts).build()
 }
 
 // of reports whether a replica is known to have received no snapshot from a peer since the open rollout began
@@ -61,7 +95,7 @@ func (l *lineage) of(g *afloat.GroupStatus) (original bool, teacher afloat.HostI
 	if settled := l.settled.Load(); settled != nil && (*settled)[g.Group] == g.Received {
 		return true, 0
 	}
-	return false, g.Received.From
+	return false, cmp.Or(g.Received.From, l.taught.Load().Teachers[g.Group])
 }
 
 func (l *lineage) teachers(groups []afloat.GroupStatus) map[afloat.GroupID]afloat.HostID {
@@ -70,6 +104,9 @@ func (l *lineage) teachers(groups []afloat.GroupStatus) map[afloat.GroupID]afloa
 		if _, teacher := l.of(&groups[i]); teacher != 0 {
 			teachers[groups[i].Group] = teacher
 		}
+	}
+	if !maps.Equal(teachers, *l.examined.Load()) { // A refill to the same index raises no event.
+		nudge(l.news)
 	}
 	return teachers
 }
@@ -90,7 +127,34 @@ func (a *Agent) keepLineage() {
 		if dir := a.offered.Load(); dir != nil && dir.Rollout == nil && l.outdated.Swap(false) && !a.settleLineage() {
 			l.outdated.Store(true)
 			nudge(l.news)
+		} else if dir != nil && dir.startingBuild() != "" {
+			a.noteTeachers(dir)
 		}
+	}
+}
+
+// noteTeachers saves which replicas have received their state from a host that runs a new build, or does not answer.
+func (a *Agent) noteTeachers(dir *Directory) {
+	l := &a.lineage
+	groups, err := a.host.Groups(a.ctx)
+	if err != nil {
+		return
+	}
+	teachers, noted := l.teachers(groups), l.taught.Load()
+	if maps.Equal(teachers, *l.examined.Swap(new(maps.Clone(teachers)))) || dir.Rollout.isNewBuild(a.self.ID, a.identity) {
+		return
+	}
+	s := a.client.surveyOf(a.ctx, slices.Compact(slices.Sorted(maps.Values(teachers))))
+	maps.DeleteFunc(teachers, func(group afloat.GroupID, id afloat.HostID) bool {
+		return noted.Teachers[group] != id && s.reports[id] != nil && !s.hasLeftStart(id)
+	})
+	next := &taught{From: noted.From, Teachers: teachers}
+	if maps.Equal(teachers, noted.Teachers) || !l.taught.CompareAndSwap(noted, next) {
+		return
+	}
+	data, err := json.Marshal(next)
+	if err = cmp.Or(err, a.host.Storage().SaveNote(taughtNote, data)); err != nil && a.ctx.Err() == nil {
+		a.log.Warn("the store could not note which replicas have a state of the new build, so a restart forgets that", "err", err)
 	}
 }
 

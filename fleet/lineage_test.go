@@ -58,6 +58,21 @@ func TestAnOldReplicaThatHasTakenTheNewBuildsStateDoesNotOutvoteOneThatHasNot(t 
 	}
 }
 
+func TestStatusKnowsAfterARestartThatAnOldReplicaHasTheNewBuildsState(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startTaught(t)
+		f.awaitStatus("host 2 has noted its teacher", func(Status) bool {
+			data, _ := f.agent(2).Host().Storage().Note(taughtNote)
+			return len(data) > 0
+		})
+		f.reboot(2, "v1")
+		if st := f.awaitHealth(); !mentions(st.Notices, "fewer than two replicas of the old build") {
+			t.Fatalf("the notices are %q", st.Notices)
+		}
+	})
+}
+
 func TestTheLastRightStateIsNotSetAsideWhenTheNewBuildComesToItsHost(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {

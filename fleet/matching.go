@@ -152,7 +152,7 @@ func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStat
 	}
 	fanOut(len(rebuilt), func(i int) { t.rebuild(rebuilt[i]) })
 	comparer, began, admitted := t.ownComparer(), time.Now(), record.Admitted
-	comparer.persistence, comparer.calm = callTimeout, s
+	comparer.persistence, comparer.calm, comparer.asksReplies = callTimeout, s, record.Returned && admitted && !tried
 	comparer.giveUpOn(sortedKeys(s.down)...)
 	var mu sync.Mutex
 	var undecided []afloat.GroupID
@@ -166,6 +166,9 @@ func (t *trustSearch) compareWithReferees(s *survey, replicas []afloat.GroupStat
 		v := c.worst()
 		if v.agreement == diverged && slices.Contains(v.dissenters, t.self.ID) && admitted && !tried {
 			t.rebuild(view.Group, v.reference...)
+			return nil
+		}
+		if len(c.otherReplies) > 0 && t.rebuild(view.Group, c.otherReplies...) {
 			return nil
 		}
 		// If a kind promises no equal bytes, replicas that all differ prove nothing, and they always will differ.
@@ -206,16 +209,19 @@ func (t *trustSearch) needsNoMatch(s *survey, view *Replica, tried bool) bool {
 		s.dir.Rollout == nil && !t.promisesEqualBytes(view.Kind) || refuse && (!tried || t.probation.unlisted.Load())
 }
 
-// taintReason is why a replica is quarantined that a build has left without having been admitted.
-const taintReason = "a build that never passed its probation has run it"
+// taintReason is why a replica is quarantined that a build has left without having been admitted, or with wrong replies.
+const taintReason = "a build that is not trusted has run it"
 
 // rebuild quarantines a replica, unless it is already, and has it fetch the state of one of the given peers, or of any.
-// The work goes on after rebuild has returned. The replica is compared once it has that state.
-func (t *trustSearch) rebuild(group afloat.GroupID, from ...afloat.HostID) {
+// The work goes on after rebuild has returned. The replica is compared once it has that state. rebuild reports false
+// if the replica has had a peer's state since the host started, and keeps that.
+func (t *trustSearch) rebuild(group afloat.GroupID, from ...afloat.HostID) bool {
 	ctx, cancel := context.WithTimeout(t.ctx, time.Second)
 	defer cancel()
 	own := t.host.Group(group)
-	if st, err := own.Status(ctx); err == nil && (st.Diverged != "" || st.Received.From == 0 && own.SetStateAside(ctx, taintReason) == nil) {
+	st, err := own.Status(ctx)
+	if err == nil && (st.Diverged != "" || st.Received.From == 0 && own.SetStateAside(ctx, taintReason) == nil) {
 		_ = own.Refill(ctx, from...) // The next look asks again.
 	}
+	return st.Diverged != "" || st.Received.From == 0
 }

@@ -177,7 +177,7 @@ func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) (unchecked []aflo
 			j.faulty.Store(true)
 		}
 		equal := slices.Contains(c.state.reference, j.id) && slices.ContainsFunc(c.state.reference, c.isOld)
-		checked[c.group] = (equal || c.varies) && !slices.Contains(v.dissenters, j.id)
+		checked[c.group] = (equal || c.varies) && !slices.Contains(v.dissenters, j.id) && len(c.otherReplies) == 0
 	}
 	if !passed { // No comparison covers all that a build may have stored, such as the replies that are kept for retries.
 		j.setUncomparedAside(ctx, s, slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool { return !checked[p.Group] }))
@@ -194,18 +194,23 @@ func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) (unchecked []aflo
 
 // setAsideBeforeTheFix runs before a rollout takes a host from one new build to another. If the build that it leaves
 // has not passed, or has diverged, it quarantines the replicas that the old build's can refill. The next build would
-// otherwise be blamed for their states.
+// otherwise be blamed for their states. Of any other build it quarantines those that keep wrong replies for retries.
 func (j *hostJob) setAsideBeforeTheFix(ctx context.Context) error {
 	s := j.spared
 	r := s.reports[j.id]
-	if j.course.action != actionForward || !s.hasLeftStart(j.id) || !r.Compares || r.trustsNewReplicas() && r.Replicas.Diverged == 0 {
+	if j.course.action != actionForward || !s.hasLeftStart(j.id) || !r.Compares {
 		return nil
+	}
+	groups, _ := j.applicationGroups(s)
+	if r.trustsNewReplicas() && r.Replicas.Diverged == 0 {
+		if groups = j.withOtherReplies(ctx, s, groups); len(groups) == 0 {
+			return j.untilSpare(ctx, j.objection)
+		}
 	}
 	if err := j.drain(ctx); err != nil {
 		j.undrain(ctx)
 		return err
 	}
-	groups, _ := j.applicationGroups(s)
 	j.setUncomparedAside(ctx, s, slices.DeleteFunc(groups, func(p Placement) bool { return !s.hasState(j.id, p.Group) && r.Findings.Differences[p.Group] != "" }))
 	return j.untilSpare(ctx, j.objection)
 }

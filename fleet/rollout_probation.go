@@ -311,7 +311,7 @@ func (j *hostJob) applicationGroups(s *survey) (groups, small []Placement) {
 func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placement) ([]*comparison, error) {
 	comparer, goingBack := j.comparerFor(j.id), j.course.action == actionBack
 	if comparer.giveUpOn(sortedKeys(s.down)...); goingBack {
-		comparer.persistence, comparer.returned = min(j.patience, callTimeout), j.rolled
+		comparer.persistence, comparer.returned, comparer.asksReplies = min(j.patience, callTimeout), j.rolled, true
 	} else if s.hasLeftStart(j.id) { // Before a restart, it is the peers that are in question.
 		comparer.calm = s
 	}

@@ -16,6 +16,14 @@ type Checksum struct {
 	// machine was last opened or restored. They are in log order. Every recent command has a sample, and the samples
 	// get sparser with age. All replicas keep samples for the same entries.
 	Results []ResultMark
+	// Replies are the results that the replica keeps for retries, in no order. Two replicas need not keep the same ones.
+	Replies []Reply
+}
+
+// Reply is the hash of the result of the command at an index.
+type Reply struct {
+	Index uint64 `json:"i"`
+	Sum   uint32 `json:"s"`
 }
 
 // ChecksumPlan says which replicas hash their state for one comparison, and how. A replica that it does not name hashes

@@ -59,6 +59,19 @@ func (m *Machine) KeepResults(exact uint32) { m.results.exact = exact }
 // Results returns a copy of the checkpoints by which replicas compare the results of their commands.
 func (m *Machine) Results() []status.ResultMark { return slices.Clone(m.results.marks) }
 
+// Replies returns the hashes of the results that the session table keeps.
+func (m *Machine) Replies() []status.Reply {
+	replies := make([]status.Reply, 0, m.sessions.records)
+	for e := m.sessions.order.Front(); e != nil; e = e.Next() {
+		for _, r := range sessionOf(e).records {
+			if !r.lost {
+				replies = append(replies, status.Reply{Index: r.index, Sum: uint32(xxhash.Sum64(r.result))})
+			}
+		}
+	}
+	return replies
+}
+
 // CaptureChecksum captures the bytes by which replicas compare their states. Those come from the kind's Checksum
 // function if it has one, and otherwise from CaptureState.
 func (m *Machine) CaptureChecksum() (write func(io.Writer) error, fault error) {

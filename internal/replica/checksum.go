@@ -91,7 +91,7 @@ func (r *replica) beginChecksum(index uint64) bool {
 // hashState hashes a captured state in the background, while the group goes on. write is nil if the capture has failed.
 func (r *replica) hashState(write func(io.Writer) error) {
 	t, err := r.taking, errCancelled
-	sum := &status.Checksum{Index: t.header.Index, ByKind: r.machine.Kind().Checksum != nil, Results: r.machine.Results()}
+	sum := &status.Checksum{Index: t.header.Index, ByKind: r.machine.Kind().Checksum != nil, Results: r.machine.Results(), Replies: r.machine.Replies()}
 	r.background(func() {
 		if write != nil {
 			err = write(r.stream(nil, t, t.place))
@@ -156,7 +156,7 @@ func AwaitChecksum(index uint64, result *atomic.Pointer[status.Checksum]) Task {
 			return raft.Waiting, stoppedBy(errors.New("its state machine hangs"))
 		case r.checksum != nil && r.checksum.Index == index:
 			checksum := *r.checksum
-			checksum.Results = slices.Clone(checksum.Results)
+			checksum.Results, checksum.Replies = slices.Clone(checksum.Results), slices.Clone(checksum.Replies)
 			result.Store(&checksum)
 			return raft.Done, nil
 		case r.applied < index || (r.taking != nil && r.taking.purpose == captureToHash && r.taking.header.Index == index):
