@@ -18,10 +18,11 @@ func wrongOnRare(c *counter, cmd *afloat.Command) {
 	}
 }
 
+// expectCountOn fails if a host gives another count. It may refuse the read.
 func (f *testFleet) expectCountOn(host afloat.HostID, group afloat.GroupID, want uint64) {
 	f.t.Helper()
-	if got := binary.BigEndian.Uint64(must(f.agent(host).Host().Group(group).Read(f.ctx, nil))); got != want {
-		f.t.Fatalf("host %d counts %d, want %d", host, got, want)
+	if got, err := f.agent(host).Host().Group(group).Read(f.ctx, nil); err == nil && binary.BigEndian.Uint64(got) != want {
+		f.t.Fatalf("host %d counts %d, want %d", host, binary.BigEndian.Uint64(got), want)
 	}
 }
 

@@ -3,7 +3,9 @@
 package kit
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -31,4 +33,44 @@ func TestADateThatCannotBeStoredStopsNoGroupInTheHandlerOfAMessage(t *testing.T)
 		}
 	}()
 	_, _ = set.Do(t.Context(), box.Client(), "ada", "1", 1_900_000_000_000)
+}
+
+// The giver goes back to before the move without a forced recovery, as after a vouching for its old disks.
+//
+// It fails with: serve the slot
+func TestAGiverOnOldDisksDoesNotServeTheSlotThatItHasGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newStepped(t, newScripted(1, 0))
+		d.want("1", "", nil, countA)
+		m, goBack := d.moveOf("key"), d.wayBack()
+		d.move(m)
+		goBack()
+		letMoversFinish()
+		if servers := d.fleet.servers(m.Slots.First); len(servers) != 1 {
+			t.Fatalf("groups %v serve the slot", servers)
+		}
+	})
+}
+
+// It fails with: has the number of
+func TestNoEventAfterARestoreHasTheNumberOfALostOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, values := newDesk(t), map[uint64]int{}
+		backup := d.fleet.backUp(t, d.fleet)
+		for value := range 2 {
+			d.publish(value)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			_ = d.events.Follow(ctx, d.Client(), "warehouse", func(events []Event[int]) error { // It ends with ctx.
+				for _, e := range events {
+					if earlier, seen := values[e.Number]; seen {
+						t.Errorf("event %d has the number of event %d", e.Value, earlier)
+					}
+					values[e.Number] = e.Value
+				}
+				return nil
+			})
+			cancel()
+			check(t, d.fleet.restore(backup))
+		}
+	})
 }
