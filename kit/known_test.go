@@ -74,3 +74,19 @@ func TestNoEventAfterARestoreHasTheNumberOfALostOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAuditLeavesOneGroupAndEveryConfirmedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newStepped(t, newScripted(1, 0))
+		d.want("1", "", nil, countA)
+		m, goBack := d.moveOf("key"), d.wayBack()
+		d.move(m)
+		goBack()
+		got, err := d.scripted.run.Do(t.Context(), &Client{groups: d.fleet}, "key", "2", []Step{countA, scan})
+		t.Logf("a new client, before the audit: %q, %v", got, err)
+		check(t, d.mover.Audit(t.Context(), m.From))
+		letMoversFinish()
+		t.Logf("after the audit, groups %v serve the slot", d.fleet.servers(m.Slots.First))
+		d.want("3", "a=2 ", nil, scan)
+	})
+}

@@ -53,6 +53,7 @@ const (
 	adopt
 	reopen
 	raise
+	doubt
 )
 
 // Row is one key of a state machine, with its value. A nil value stands for a row that was deleted.
@@ -133,6 +134,9 @@ func (s *State) take(self afloat.GroupID, e *entry, store Store) (verdict, error
 		return taken, nil
 	case raise:
 		s.Floor = max(s.Floor, e.Attempt)
+		return taken, nil
+	case doubt:
+		s.InDoubt, s.Recovery = true, e.Recovery
 		return taken, nil
 	case open:
 		return s.open(e), nil
