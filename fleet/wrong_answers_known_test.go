@@ -90,3 +90,25 @@ func TestASoleVoterAnswersNothingFromAStateThatAnUncheckedBuildHasComputed(t *te
 		f.expectCountOn(1, 1, 1)
 	})
 }
+
+// verbose adds a field to its answers, as a sound release may.
+type verbose struct{ counter }
+
+func (m *verbose) Query(ctx context.Context, q []byte) ([]byte, error) {
+	answer, err := m.counter.Query(ctx, q)
+	return append(answer, 1), err
+}
+
+func TestABuildThatAddsAFieldToItsAnswersRolls(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.amendRelease = map[string]func(*afloat.Kind){"v2": func(k *afloat.Kind) {
+			k.New = func(afloat.GroupID) afloat.StateMachine { return new(verbose) }
+		}}
+		f.up("v1")
+		for id := afloat.HostID(1); id <= 3; id++ {
+			f.expectCountOn(id, 1, 0)
+		}
+		f.must(f.Forward(f.ctx, Rollout{To: toV2}))
+	})
+}

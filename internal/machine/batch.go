@@ -148,7 +148,7 @@ func (m *Machine) gather(b *commandBatch, e *backend.Entry, outcome *Outcome) er
 		return m.announceLevel(b)
 	}
 	if !IsCommand(e) {
-		return nil
+		return m.runSampled(b, e)
 	}
 	id, data, err := DecodeRequest(e)
 	if err != nil || e.Data[0]&flagTime != 0 && e.Level.Protocol < raft.LevelTime { // Earlier builds refuse that flag.

@@ -25,6 +25,8 @@ import (
 // table. It has no lock. While one of the replica's background jobs runs, only that job may use it; between jobs, only
 // the shard's event loop may.
 type Machine struct {
+	sample sample
+
 	kind    *statemachine.Kind
 	history History
 	log     *slog.Logger

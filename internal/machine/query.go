@@ -12,6 +12,7 @@ import (
 // Query runs one read on the open state machine. If fault is not nil, the application has panicked or has found
 // its files damaged, and the machine may not be used any more. Otherwise err is the query's own error.
 func (m *Machine) Query(ctx context.Context, q []byte) (result []byte, err, fault error) {
+	m.sample.add(q)
 	return query(ctx, m.sm, q)
 }
 
@@ -20,10 +21,11 @@ func (m *Machine) Query(ctx context.Context, q []byte) (result []byte, err, faul
 type Querier struct {
 	sm     statemachine.StateMachine
 	layout *sync.RWMutex
+	sample *sample
 }
 
 // Querier returns a Querier, which is valid until the machine is restored or closed.
-func (m *Machine) Querier() Querier { return Querier{m.sm, &m.layout} }
+func (m *Machine) Querier() Querier { return Querier{m.sm, &m.layout, &m.sample} }
 
 // IsZero reports whether the Querier has no state machine.
 func (q Querier) IsZero() bool { return q.sm == nil }
@@ -31,6 +33,7 @@ func (q Querier) IsZero() bool { return q.sm == nil }
 // Query is [Machine.Query] for any goroutine. It waits while the state machine converts its files to a new feature
 // level.
 func (q Querier) Query(ctx context.Context, data []byte) (result []byte, err, fault error) {
+	q.sample.add(data)
 	q.layout.RLock()
 	defer q.layout.RUnlock()
 	return query(ctx, q.sm, data)

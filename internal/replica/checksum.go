@@ -135,6 +135,9 @@ func startChecksum(plan []byte, index *atomic.Uint64) Task {
 		case r.taking == nil:
 			r.heldUntil = h.In(raft.MarkerTime) // No snapshot begins before the marker is applied.
 		}
+		for _, data := range r.machine.SampledQueries() {
+			r.node.Propose(backend.EntryNoop, backend.FirstLevel, data)
+		}
 		if plan != nil {
 			r.node.Propose(backend.EntryNoop, backend.FirstLevel, plan)
 		}
