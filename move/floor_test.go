@@ -23,10 +23,11 @@ type pair struct {
 
 type emptyStore struct{ noRows }
 
-func (emptyStore) Put(route.Range, []Row) error              { return nil }
-func (emptyStore) Sweep(route.Range, []byte) ([]byte, error) { return nil, nil }
-func (emptyStore) Pack(route.Range) ([]byte, error)          { return nil, nil }
-func (emptyStore) Unpack(afloat.GroupID, []byte) error       { return nil }
+func (emptyStore) Scan(route.Range, []byte) ([]Row, []byte, error) { return nil, nil, nil }
+func (emptyStore) Put(route.Range, []Row) error                    { return nil }
+func (emptyStore) Sweep(route.Range, []byte) ([]byte, error)       { return nil, nil }
+func (emptyStore) Pack(route.Range) ([]byte, error)                { return nil, nil }
+func (emptyStore) Unpack(afloat.GroupID, []byte) error             { return nil }
 
 func (p *pair) Step(_ context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {
 	p.mu.Lock()

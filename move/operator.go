@@ -19,7 +19,7 @@ var ErrUndone = errors.New("the move was undone")
 
 const (
 	// groupsAtOnce is how many groups a survey asks at a time.
-	groupsAtOnce = 16
+	groupsAtOnce = 1
 	// pollPause is the pause between two polls of a move that is under way.
 	pollPause = 20 * time.Millisecond
 	// statePatience is the timeout for reading a group's state.
