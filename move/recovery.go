@@ -138,7 +138,7 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 // reclaim undoes a committed move whose receiving group has lost its copy. That is possible because the giving group
 // keeps all of the rows until the finish step.
 func (s *State) reclaim(self afloat.GroupID, e *entry) verdict {
-	if s.Out.Phase != Given || s.Attempt != e.Attempt || s.Outrun {
+	if s.Out.Phase != Given || s.Attempt != e.Attempt || s.Outrun || s.Floor != e.Recovery {
 		return refused
 	}
 	s.Out.Phase, s.Last = Undone, Ending{Undone: "a forced recovery of the taker has lost its copy"}
@@ -329,7 +329,7 @@ func (w *writer) decideGiving(ctx context.Context, group afloat.GroupID, known r
 	case giver.movedOn(known): // The giver's rows are old. The drop lets it finish.
 		_, err = w.write(ctx, giver.Out.To, e)
 	default:
-		_, err = w.write(ctx, group, entry{Step: reclaim, Attempt: giver.Attempt})
+		_, err = w.write(ctx, group, entry{Step: reclaim, Attempt: giver.Attempt, Recovery: giver.Floor})
 	}
 	return err
 }

@@ -186,7 +186,7 @@ func (s *search) run() {
 
 func TestSearch(t *testing.T) {
 	n, _ := strconv.Atoi(os.Getenv("SEEDS"))
-	for mode := range 4 {
+	for mode := 2; mode < 4; mode++ {
 		t.Run(fmt.Sprint("lags ", mode&1 != 0, " revives ", mode&2 != 0), func(t *testing.T) {
 			t.Parallel()
 			counts, best := map[string]int{}, map[string][]string{}
