@@ -505,6 +505,7 @@ By area. Each file says what is left of its bug, and what its fix cost. Beside t
 - [losses-6: the archiver built on an object that had changed](bugs/fleet/losses-6-a-changed-object-went-unnoticed.md)
 - [losses-7: while the directory had no quorum, no group's log was archived](bugs/fleet/losses-7-no-log-was-copied-without-the-directory.md)
 - [losses-9: a fleet that was restored from its hosts' backups forgot a missing group](bugs/fleet/losses-9-a-restored-fleet-forgot-its-own-groups.md)
+- [losses-13: stores that were all restored file by file passed for a blackout](bugs/core/losses-13-copied-stores-passed-for-a-blackout.md)
 - [losses-10: a store beneath a volume that had failed to mount was accepted, or founded a cluster](bugs/core/losses-10-stores-beneath-a-missing-volume.md)
 - [losses-11: amid the upgrade from 0.1.0, a backup of the kit was not one moment](bugs/fleet/losses-11-a-backup-beside-old-leaders.md)
 - [losses-12: a standby found a rotten file only at its promotion](bugs/fleet/losses-12-a-standby-never-read-its-folder.md)

@@ -74,6 +74,21 @@ func isElsewhere(seat *backend.Seat, boot uint64) bool {
 	return hasMoved(seat, boot) && folderOf(seat.Boot) != 0
 }
 
+// isCopy reports whether a peer has no sync watermark, and runs in another folder than its seat record names. A reboot
+// does not change a folder, so someone has copied that store's files, perhaps from a backup.
+func (n *Node) isCopy(p *peer) bool {
+	return p.standing == backend.Unproven && isElsewhere(n.seat(p.host), p.boot)
+}
+
+// heldByCopies explains that the group waits because most of its voters are copies, or returns "".
+func (n *Node) heldByCopies() string {
+	if !majority(n.members, func(host backend.HostID) bool { p := n.peer(host); return p != nil && n.isCopy(p) }) {
+		return ""
+	}
+	return "most voters have rebooted on copies of their stores, which lack any writes since they were made; start the hosts on the originals, " +
+		"or vouch for them if each copy was made after its host last ran"
+}
+
 // wasLeft reports whether a replica whose disk might be old (unproven) is in a data folder that its host has abandoned
 // for another. The sign is that the replica has missed a Rejoin entry which names the other folder. A host's real store
 // may also miss a Rejoin, by crashing, but that entry then names the store's own folder.

@@ -2,6 +2,8 @@ package raft
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +67,30 @@ func TestOriginalsThatReturnInTurnAreNoBetterThanEmptyFolders(t *testing.T) {
 	w.at(2).Vouch()
 	w.at(3).Vouch()
 	w.wantCounting(0, "after a vouching for stores that were left")
+}
+
+func TestAMajorityThatIsRestoredIntoNewFoldersLosesNoWrite(t *testing.T) {
+	for _, restored := range [][]id{{1, 2}, {1, 2, 3}} {
+		w, _ := movedToVolumes(t)
+		old := w.savedOn(1, 2)
+		old[3] = w.at(3).disk.clone()
+		for _, host := range restored {
+			backup := old[host]
+			backup.folder = volume + 1
+			w.restore(host, backup)
+		}
+		w.expect(!w.serves(1, 2, 3), "the copies do not serve")
+		w.expect(slices.ContainsFunc(restored, func(host id) bool { return strings.Contains(w.at(host).withheld(), "copies") }), "status says why")
+	}
+}
+
+func TestOneMovedStoreDelaysNobodyAfterABlackout(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	w.at(1).disk.folder = volume + 1
+	for host := id(1); host <= 3; host++ {
+		w.restore(host, w.at(host).disk)
+	}
+	w.wantCounting(3, "after the blackout")
 }
 
 func TestAnOriginalSeesThatItWasLeftBeforeItIsGivenASeat(t *testing.T) {
@@ -138,6 +164,10 @@ func TestStoresThatAreCopiedBetweenTheirRejoinsAndTheirTicketsAreNotLeft(t *test
 	}
 	for host := id(1); host <= 3; host++ {
 		w.moveTo(host, volume+1)
+	}
+	w.wantCounting(0, "on copies that might be from a backup")
+	for host := id(1); host <= 3; host++ {
+		w.at(host).Vouch()
 	}
 	w.wantCounting(3, "on the new machines")
 	for host := id(1); host <= 3; host++ {

@@ -188,7 +188,7 @@ func (n *Node) withheld() string {
 		return n.besideAnswers(fmt.Sprintf("entry %d was saved, as a leader has said, and this log ends at %d; start a host that has it, on the disk that it had; "+
 			"to go on without it, restart host %d", n.hearsay.commit.Index, last.Index, n.host.ID))
 	default:
-		return cmp.Or(n.awaitedInRollCall(), n.awaitedAnswers())
+		return cmp.Or(n.awaitedInRollCall(), n.awaitedAnswers(), n.heldByCopies())
 	}
 	return ""
 }

@@ -15,7 +15,7 @@ the group goes on without the write once every voter answers, and status is heal
   So can three of seven, with no other voter's help, if those were once all three.
 - *The survivor's memory.* A voter that has not restarted may have heard of a commit that it lacks. It used to help to elect a leader without that entry.
 
-An archive does tell the two runs apart, and its archiver [now fences the fleet](../bugs/fleet/losses-5-the-archive-followed-a-fleet-that-went-back.md). [Four more ideas](the-lost-writes-that-are-left.md) fail.
+An archive does tell the two runs apart, and its archiver [now fences the fleet](../bugs/fleet/losses-5-the-archive-followed-a-fleet-that-went-back.md). So does a restore [into new folders](../bugs/core/losses-13-copied-stores-passed-for-a-blackout.md). [Three more ideas](the-lost-writes-that-are-left.md) fail.
 
 **Verdict.** The loss cannot be mended (`TestAWriteSurvivesThoughEveryDiskThatHasItIsPutBack`, `TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite`).
 Both are expected to fail. But [a voter that has heard of a later commit](../bugs/core/core-13-witnesses.md) now stops the group, and says so.

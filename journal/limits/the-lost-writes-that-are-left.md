@@ -11,6 +11,7 @@ Each argument compares two runs in which the hosts see the same. These had overl
 | case | the input | outcome |
 |---|---|---|
 | Every disk is put back, or a grown fleet's founders are | The archive has later entries. | [The archiver fences the fleet](../bugs/fleet/losses-5-the-archive-followed-a-fleet-that-went-back.md). |
+| Every store is restored into a new folder | The log has each store's folder on record. | [The group waits](../bugs/core/losses-13-copied-stores-passed-for-a-blackout.md). A restored device keeps its folders. |
 | The folder beneath a missing volume is accepted | `/etc/fstab` lists the volume. | [It is refused](../bugs/core/losses-10-stores-beneath-a-missing-volume.md). |
 | `Init` at every start; the adapter's `Import` that is left set | The anchor names an earlier store, or the old cluster calls. | [It is refused](../bugs/core/losses-4-init-at-every-start.md). |
 
@@ -20,7 +21,6 @@ Each argument compares two runs in which the hosts see the same. These had overl
 |---|---|---|
 | [Every disk is put back](impossible-most-disks-lost.md), without an archive or anchors | Wait for a vouching when no voter or keeper has stayed up. | That is every blackout, which must end without an operator. |
 | | Tell an orderly stop from a snapshot of a running host. | A power loss is no orderly stop, and a snapshot can be of a stopped host. |
-| | Notice that the folder is another one, as it is in `record/11`. | A restored block device has the same identity, so this would pass the script and miss the real case. |
 | | Compare the disk's age with the boot's time. | A long blackout looks the same. |
 | [The founders of a grown fleet](impossible-founders-that-know-only-each-other.md) | Status is unhealthy if the cluster file has hosts that the directory lacks. | So it has before each `host add`, and after each retirement. A host that is started with that file already waits. |
 | An anchor is restored with its disk | An anchored host also waits for its keepers. | In the test the only host that knows better is dead. To wait for it ends what anchors are for: serving after a reboot with one host down. |

@@ -212,7 +212,7 @@ func (p *process) asksInVain(st *replica.Status) bool {
 
 // paysThePrice reports whether the group is in a state in which, by design, it needs an operator to vouch. In some
 // member's configuration, either too few voters count, because one has lost its disk or is dead or there are fewer than
-// three, or the roll call of the learners cannot end.
+// three or most are copies, or the roll call of the learners cannot end.
 func (g *group) paysThePrice() bool {
 	for _, h := range g.world.hosts {
 		g := g
@@ -246,7 +246,7 @@ func (g *group) mayHaveGrownOntoADeadHost(members backend.Membership, st *replic
 }
 
 func (g *group) tooFewCount(members backend.Membership, excluded backend.Role) bool {
-	var voters, proven, counted, lost int
+	var voters, proven, counted, lost, copies int
 	for _, m := range members {
 		if m.Role != backend.Learner && m.Role != excluded {
 			h := g.world.host(m.Host)
@@ -255,9 +255,11 @@ func (g *group) tooFewCount(members backend.Membership, excluded backend.Role) b
 			proven += count(standing == backend.Proven)
 			counted += count(standing != backend.Stale)
 			lost += count(standing == backend.Stale && (h.retired || !h.honest() || h.displaced()))
+			holder := g.head().seat(h.id).holder
+			copies += count(standing == backend.Unproven && holder != nil && holder.folder != h.folder)
 		}
 	}
-	return (lost > 0 || voters < 3) && proven <= voters/2 && (counted < voters || voters < 3)
+	return copies > voters/2 || (lost > 0 || voters < 3) && proven <= voters/2 && (counted < voters || voters < 3)
 }
 
 // standing returns the effective standing of the host's replica. A replica that is missing, stopped or dead counts as

@@ -79,7 +79,7 @@ func (m *model) standing(s *state, c *campaign, host uint8, p *peer) uint8 {
 // voters, all proven, or every voter if there are three or more. In the second case an unproven voter counts too, if
 // its boot began before the campaign.
 func (m *model) quorum(s *state, c *campaign, judged bool, agrees func(host uint8, p peer) bool) bool {
-	var sure, counted set
+	var sure, counted, copies set
 	for h := range m.hosts {
 		p := s.peer(c, h)
 		if !agrees(h, p) {
@@ -95,12 +95,15 @@ func (m *model) quorum(s *state, c *campaign, judged bool, agrees func(host uint
 		if weight == proven || (weight == unproven && p.boot <= c.boots) {
 			counted |= only(h)
 		}
+		if m.folders && weight == unproven && m.record(s, c.log, h).folder != p.folder {
+			copies |= only(h)
+		}
 	}
 	enough := func(voters set) bool {
 		if m.majorityPlusOne && (counted&voters).size() > voters.size()/2+1 {
 			return true
 		}
-		return sure.majorityOf(voters) || (counted&voters == voters && voters.size() > 2)
+		return sure.majorityOf(voters) || (counted&voters == voters && voters.size() > 2 && !copies.majorityOf(voters))
 	}
 	return enough(s.entries[c.last].before) && enough(s.entries[c.last].after)
 }
