@@ -20,8 +20,7 @@ f.stop()
 for h in f.ids:
     shutil.rmtree(f.runtime(h))
     if not CONTROL:
-        shutil.rmtree(f.store(h))
-        os.rename(f.store(h) + ".snapshot", f.store(h))
+        subprocess.run(["sh", "-c", 'rm -r "$0"/* && mv "$0".snapshot/* "$0"', f.store(h)], check=True)  # The folder stays the same, as on a restored device.
 before = last_cut(archive)
 f.start()
 if not until(lambda: last_cut(archive) > before + 2 or "fenced" in f.run("status", quiet=True)[1], 60):
