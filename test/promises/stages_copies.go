@@ -152,7 +152,7 @@ func restoredAuthority(r *run) {
 		// A fleet that waits has acknowledged nothing meanwhile, so the disks as they were at the stop have every write.
 		r.mark("the true disks are put back", 0, pSeenOld)
 		r.powerOff(r.hosts...)
-		each(r.hosts, r.restoreDisk)
+		each(r.hosts, r.restoreDevice)
 		each(r.hosts, r.boot)
 	}
 

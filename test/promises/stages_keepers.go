@@ -19,7 +19,7 @@ func (r *run) restoreCell(g *group, cell []*host) {
 	r.mark(fmt.Sprintf("hosts %v reboot on the copies", cell), pOneElection, pKeepers, pOldDisk).Except = []int{g.id}
 	r.powerOff(cell...)
 	each(cell, func(h *host) { shell("cd %s; cp -a disk newer", h.disk.root) })
-	each(cell, r.restoreDisk)
+	each(cell, r.restoreDevice)
 	from := now()
 	each(cell, r.boot)
 	sleep(8)
@@ -31,7 +31,7 @@ func (r *run) restoreCell(g *group, cell []*host) {
 	r.mark(fmt.Sprintf("hosts %v reboot on their newer disks", cell), pOneElection, pKeepers).Except = []int{g.id}
 	r.powerOff(cell...)
 	each(cell, func(h *host) { shell("cd %s; mv newer copy", h.disk.root) })
-	each(cell, r.restoreDisk)
+	each(cell, r.restoreDevice)
 	each(cell, r.boot)
 	r.expect(pKeepers, r.load.resumes(func() {}), "on its newer disks, group %d did not serve in %v", g.id, healLimit)
 }

@@ -13,3 +13,4 @@
 **The cost.** An operator who copies most of a group's stores to other machines while they are down must vouch for them. So must one whose file system numbers its folders anew at each mount, after each blackout.
 
 **The tests.** `TestAMajorityThatIsRestoredIntoNewFoldersLosesNoWrite` and `TestOneMovedStoreDelaysNobodyAfterABlackout`. `TestStoresThatAreCopiedBetweenTheirRejoinsAndTheirTicketsAreNotLeft` had demanded that three such copies serve by themselves, which is the bug. It now demands that they wait, and after a vouching all that it did before.
+The stages `restored-cells` and `restored-authority` put a group's newest disks back by copying their files, and demand service without an operator. They now keep each store's folder, as a device does, and demand the same.
