@@ -12,6 +12,7 @@
 package batching
 
 import (
+	"github.com/afloat-raft/afloat/internal/try"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,9 +53,10 @@ func (h *Host) unlock() {
 // Batcher decides when one event loop (shard) releases its waiting requests, and belongs to that loop's goroutine. All
 // of a host's batchers must be given the times of one clock.
 type Batcher struct {
-	host  *Host
-	now   time.Duration
-	peers int
+	host    *Host
+	variant *try.Variant
+	now     time.Duration
+	peers   int
 	// holding means that requests are waiting for the end of the batching period that began at heldIn.
 	holding bool
 	heldIn  time.Duration
@@ -67,12 +69,23 @@ type Batcher struct {
 func (h *Host) NewBatcher() *Batcher { return &Batcher{host: h} }
 
 // Advance moves the clock.
-func (b *Batcher) Advance(now time.Duration) { b.now = now }
+func (b *Batcher) Advance(now time.Duration) {
+	b.now = now
+	if v := try.Now(); v != b.variant {
+		b.variant = v
+		b.host.mu.Lock()
+		b.host.scarcity = scarcity{}
+		b.host.unlock()
+	}
+	try.Usual.Store(int64(b.usual))
+}
 
 // SetPeers says how many hosts this shard shares groups with.
 func (b *Batcher) SetPeers(peers int) { b.peers = peers }
 
-func (b *Batcher) calm() bool { return b.now >= time.Duration(b.host.calmFrom.Load()) }
+func (b *Batcher) calm() bool {
+	return try.Now().Off || try.Now().Period == 0 && b.now >= time.Duration(b.host.calmFrom.Load())
+}
 
 // holdsRequests reports whether requests are held until the next period. A host with many peers holds no requests, but
 // still batches its syncs.
@@ -176,7 +189,11 @@ func (b *Batcher) SyncDelay(bytes int) time.Duration {
 		// The first sync of a batching period is delayed a little, so that it also covers the peers' batches that will
 		// follow.
 		period := h.period(b.now)
-		h.syncAt, h.syncBytes = max(b.now, h.syncAt+period, h.periodAt+period/8), 0
+		spaced := h.syncAt + period
+		if try.Now().Free {
+			spaced = 0
+		}
+		h.syncAt, h.syncBytes = max(b.now, spaced, h.periodAt+period*try.Now().Linger/16), 0
 	}
 	if h.syncBytes += bytes; h.syncBytes >= fullSyncBytes {
 		h.syncAt = b.now

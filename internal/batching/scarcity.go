@@ -1,6 +1,9 @@
 package batching
 
-import "time"
+import (
+	"github.com/afloat-raft/afloat/internal/try"
+	"time"
+)
 
 const (
 	// When stalls make the host start batching, it releases requests once in each firstPeriod. That rises to maxPeriod
@@ -89,6 +92,9 @@ func (s sample) share(until time.Duration) float64 {
 
 // period returns the current batching period, which is 0 while the host is not batching.
 func (s *scarcity) period(now time.Duration) time.Duration {
+	if p := try.Now().Period; p > 0 {
+		return p
+	}
 	if now >= s.spellEnd {
 		return 0
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/afloat-raft/afloat/internal/try"
 	"time"
 
 	"github.com/afloat-raft/afloat/internal/machine"
@@ -199,6 +200,9 @@ func (s *Shard) tick() {
 		s.touch(r)
 	}
 	s.ticking, s.nextTick = emptied(s.ticking), h.In(raft.Tick)
+	if try.Now().Tick {
+		s.nextTick = h.In(10 * raft.Tick)
+	}
 }
 
 // longestStep returns how far the protocol's clock may advance in one iteration of the event loop. The clock never runs

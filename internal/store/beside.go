@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"github.com/afloat-raft/afloat/internal/try"
 	"time"
 
 	"github.com/afloat-raft/afloat/disk"
@@ -70,7 +71,7 @@ func (o *copyOffer) saveLog(log disk.Write) error {
 
 // save saves a batch's backup copy while it calls log, and fails if either does.
 func (b *sideBySide) save(batchCopy disk.Write, log func() error) error {
-	if b.apart > 0 || !disk.Overlaps(batchCopy.File) {
+	if b.apart > 0 && !try.Now().One || try.Now().Two || !disk.Overlaps(batchCopy.File) {
 		b.apart = max(b.apart-1, 0)
 		return b.saveApart(batchCopy, log)
 	}
