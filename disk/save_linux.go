@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"github.com/afloat-raft/afloat/internal/try"
 	"io/fs"
 	"syscall"
 	"time"
@@ -20,10 +21,11 @@ func nanotime() int64
 
 // rawWrite is a Write in the form of system call arguments, with its outcome.
 type rawWrite struct {
-	file   *osFile
-	fd     uintptr
-	bytes  []byte
-	offset int64
+	file    *osFile
+	fd      uintptr
+	bytes   []byte
+	offset  int64
+	partner *partner
 
 	// written is false if the write has failed, or was short.
 	written  bool
@@ -40,6 +42,11 @@ func saveAtOnce(writes ...Write) (made bool, longer time.Duration, err error) {
 		if raw[i].file == nil || len(w.Bytes) >= directBytes {
 			return false, 0, nil
 		}
+	}
+	if len(raw) == 2 && try.Now().Partner {
+		thePartner.claim()
+		defer thePartner.mu.Unlock()
+		raw[1].partner = &thePartner
 	}
 	holdAndSave(raw, 0)
 	for _, w := range raw {
@@ -108,6 +115,12 @@ func writeAll(writes []rawWrite) bool {
 //go:nosplit
 //go:norace
 func syncAll(writes []rawWrite) {
+	if p := writes[len(writes)-1].partner; p != nil {
+		pass(unix.SYS_WRITE, p.requests, writes[1].fd)
+		_, _, writes[0].failure = syscall.RawSyscall6(unix.SYS_FDATASYNC, writes[0].fd, 0, 0, 0, 0, 0)
+		writes[1].failure = syscall.Errno(pass(unix.SYS_READ, p.results, 0))
+		return
+	}
 	if len(writes) > 1 {
 		_, _, _ = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, writes[1].fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE, 0, 0)
 	}

@@ -13,10 +13,10 @@ import (
 )
 
 type Variant struct {
-	Name                            string
-	Period                          time.Duration
-	Linger                          time.Duration // sixteenths of the period
-	Off, Free, One, Two, Lane, Tick bool
+	Name                                     string
+	Period                                   time.Duration
+	Linger                                   time.Duration // sixteenths of the period
+	Partner, Off, Free, One, Two, Lane, Tick bool
 }
 
 var current atomic.Pointer[Variant]
@@ -28,6 +28,8 @@ func parse(name string) *Variant {
 	v := &Variant{Name: name, Linger: 2}
 	for _, w := range strings.Split(name, "+") {
 		switch {
+		case w == "fiber":
+			v.Partner = true
 		case w == "off":
 			v.Off = true
 		case w == "free":
