@@ -83,3 +83,15 @@ past dead hosts, begin at 15 hosts. A canary is changed only in waves of four ot
 Every machine is first tried for 12 s with short bursts of work. The four most starved hosts and the most starved generator are left out, and two of those four become the dead hosts. The floor runs on the thirty that remain.
 
 [It passed, and missed the aims for latency](../results/where-the-time-goes.md#the-releases-code-on-thirty-hosts). It took 39 minutes and 24 core-hours, since one generator was enough.
+
+## Fourth: at rest on one busy core, is it better to batch steadily, and what should a host measure to decide that?
+
+At 250 writes a second for each host, Afloat takes 25 to 31% of a rented core where the floor takes 6, and its p99 is 2.9 times the floor's. On one large machine, steady batching saves 45% of the processor time and triples p99.
+That machine cannot say what happens where a packet costs the host's own core tens of microseconds, and a write waits for five schedulers. Two cells are the least that show whether an answer depends on the machines.
+
+The hosts change their rule together every 16 s, so that all rules meet the same noise, three times each. The floor runs before and after. Some hosts are profiled with the kernel's symbols.
+
+| run | machines | cores | minutes | core-hours |
+|---|---|---|---|---|
+| the rules, and what each host measures under them | 10 hosts of one core, a generator of two, an operator of one | 13 | 20 | 4.5 |
+| the chosen rule and the cuts, beside 0.1.0 and the floor | the same | 13 | 20 | 4.5 |
