@@ -7,6 +7,8 @@
 // each period (scarcity.go). A period is cut short when a peer's batch arrives, which brings hosts that share groups
 // into step without any common clock. Their batches then share packets and syncs.
 //
+// A host also batches while it keeps waiting for a processor, stalls or not (contention.go).
+//
 // At peak load nothing stalls, but the disk has a queue. New writes would wait in that queue anyway, so they wait here
 // instead, where they can be combined into fewer messages.
 package batching
@@ -32,12 +34,19 @@ const (
 
 // Host is what the batchers of one host share, as its shards share its disk and its processors. The zero value is ready.
 type Host struct {
-	// calmFrom is the time at which batching stops, as an atomic copy of spellEnd. With it, a host that is not batching
-	// takes no lock.
-	calmFrom atomic.Int64
+	// Starvation returns the factor by which waiting for a processor has lately slowed the process down. If it is nil,
+	// the host batches only for stalls.
+	Starvation func() float64
+
+	// calmFrom is the time at which batching stops, as an atomic copy of the later of spellEnd and steadyUntil. With it,
+	// a host that is not batching takes no lock.
+	calmFrom  atomic.Int64
+	contended atomic.Bool
 
 	mu sync.Mutex
 	scarcity
+	// The host batches with at least steadyPeriod until steadyUntil.
+	steadyPeriod, steadyUntil time.Duration
 	// periodAt is when the current period began. syncAt is the time of the latest sync, which may be in the future, and
 	// syncBytes is that sync's size.
 	periodAt, syncAt time.Duration
@@ -45,8 +54,13 @@ type Host struct {
 }
 
 func (h *Host) unlock() {
-	h.calmFrom.Store(int64(h.spellEnd))
+	h.calmFrom.Store(int64(max(h.spellEnd, h.steadyUntil)))
 	h.mu.Unlock()
+}
+
+// period returns the current batching period, which is 0 while the host is not batching. The caller holds h.mu.
+func (h *Host) period(now time.Duration) time.Duration {
+	return max(h.scarcity.period(now), h.steadily(now))
 }
 
 // Batcher decides when one event loop (shard) releases its waiting requests, and belongs to that loop's goroutine. All
@@ -61,6 +75,7 @@ type Batcher struct {
 	// writtenAt is when writes were last released, and requestAt when a request last arrived or was committed.
 	writtenAt, requestAt time.Duration
 	usual                time.Duration // about the median time of a commit
+	contention           contention
 }
 
 // NewBatcher returns the batcher for one of the host's shards.
@@ -91,7 +106,7 @@ func (b *Batcher) Period() time.Duration {
 
 // Committed notes how long a commit took, from the release of its batch.
 func (b *Batcher) Committed(took time.Duration) {
-	b.requestAt = b.now
+	b.requestAt, b.contention.unanswered = b.now, false
 	b.Waited(took)
 	if step := b.usual/16 + time.Microsecond; took > b.usual {
 		b.usual += step
@@ -135,6 +150,12 @@ type Waiting struct {
 // Release reports whether the waiting reads, and the waiting writes, should be released now. If any are held, the
 // caller must call Release again by the deadline.
 func (b *Batcher) Release(w Waiting) (reads, writes bool, deadline time.Duration) {
+	reads, writes, deadline = b.release(w)
+	b.contention.noteWrites(w.Writes, writes)
+	return reads, writes, deadline
+}
+
+func (b *Batcher) release(w Waiting) (reads, writes bool, deadline time.Duration) {
 	if !b.holdsRequests() {
 		b.holding = false
 	} else if wait, periodEnd := b.awaitPeriod(w.Reads+w.Writes, w.PeerBatch); wait {
@@ -174,9 +195,10 @@ func (b *Batcher) SyncDelay(bytes int) time.Duration {
 	defer h.unlock()
 	if b.now > h.syncAt {
 		// The first sync of a batching period is delayed a little, so that it also covers the peers' batches that will
-		// follow.
-		period := h.period(b.now)
-		h.syncAt, h.syncBytes = max(b.now, h.syncAt+period, h.periodAt+period/8), 0
+		// follow. Those of busy machines take longer to come. Only stalls limit the host to one sync in a period, since
+		// a batch that just misses it waits for the next.
+		spacing := h.scarcity.period(b.now)
+		h.syncAt, h.syncBytes = max(b.now, h.syncAt+spacing, h.periodAt+max(spacing/8, h.steadily(b.now)/4)), 0
 	}
 	if h.syncBytes += bytes; h.syncBytes >= fullSyncBytes {
 		h.syncAt = b.now
