@@ -16,6 +16,9 @@ const (
 	// worthAThread is the approximate CPU time that a second thread costs for each batch. The thread that syncs the log
 	// also saves the batch's backup copy, as long as that delays it by less.
 	worthAThread = 100 * time.Microsecond
+	// contendedFactor is how many times as much a second thread costs while threads queue for the processors. Much of a
+	// sync is then time on a processor, or in its queue, which a second thread cannot overlap and only adds to.
+	contendedFactor = 20
 	// apartBatches is how many backup copies of batches a second thread saves, before the thread that syncs the log
 	// tries again to save them itself. It is large because such a try may be slow, and a write waits for several hosts,
 	// whose slow tries together must stay out of the 99th percentile.
@@ -31,6 +34,8 @@ const (
 type sideBySide struct {
 	// offer is where the log's next sync finds a batch's backup copy to save along with the log.
 	offer *copyOffer
+	// contended is [Options.Contended].
+	contended func() bool
 	// patience is how much more delay the thread that syncs the log may suffer from saving backup copies of batches,
 	// before a second thread takes them over. apart is how many more copies that second thread saves before the log's
 	// thread tries again.
@@ -83,6 +88,9 @@ func (b *sideBySide) save(batchCopy disk.Write, log func() error) error {
 		saved.err = batchCopy.Save()
 		saved.delay = time.Since(began)
 	case saved = <-b.offer.saved:
+	}
+	if b.contended != nil && b.contended() {
+		saved.delay /= contendedFactor
 	}
 	// b.patience is a budget for how long saving the copy on this thread may delay the log. Once it is spent, a second
 	// thread saves the copies. Each delay is charged a quarter of the full budget at most, so that one stall of the

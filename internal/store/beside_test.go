@@ -110,5 +110,12 @@ func TestASecondThreadSavesTheCopiesOnlyWhileTheyWouldDelayTheLog(t *testing.T) 
 		if n := inTurn(batches, worthAThread/2); n < batches-apartBatches {
 			t.Errorf("once the disk was quick again, only %d of %d copies did without a thread", n, batches)
 		}
+		b.contended = func() bool { return true }
+		if n := inTurn(batches, time.Millisecond); n != batches {
+			t.Errorf("on contended processors, only %d of %d slow copies did without a thread", n, batches)
+		}
+		if n := inTurn(batches, 20*time.Millisecond); n > batches/100 {
+			t.Errorf("on contended processors, %d of %d very slow copies waited for the log", n, batches)
+		}
 	})
 }

@@ -160,7 +160,8 @@ func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backe
 
 		StoreFormat: func() int { return s.current().Format() },
 	}
-	i.copier = copier{fs: view(folder.LogAllowance, logPacing, nil), paths: copyPathsOf(p, s.options.Dir), authority: p.Instance, beside: sideBySide{offer: offer, patience: mostPatience}}
+	i.copier = copier{fs: view(folder.LogAllowance, logPacing, nil), paths: copyPathsOf(p, s.options.Dir), authority: p.Instance}
+	i.copier.beside = sideBySide{offer: offer, contended: s.options.Contended, patience: mostPatience}
 	if err := i.recover(driver, p, o); err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.Backend, dir, err)
 	}
