@@ -24,9 +24,14 @@ type workers struct {
 	queue   []replica.Job
 	next    int           // the first in queue that nobody has taken
 	done    []replica.Job // run, and not yet passed to finish
-	// parked means that a worker is waiting for jobs. summoned means that a worker is about to look at the queue.
-	parked, summoned, stopped bool
+	parked  int           // the workers that are waiting for jobs
+	// summoned means that a worker is about to look at the queue.
+	summoned, stopped bool
 }
+
+// maxParked is how many idle workers are kept. With one, each round of several jobs would start a goroutine, which
+// then has to grow its stack.
+const maxParked = 2
 
 // reportEvery is the number of finished jobs at which a worker returns them to the shard, although more are queued.
 const reportEvery = 64
@@ -42,8 +47,8 @@ func (w *workers) add(jobs []replica.Job) {
 func (w *workers) summon() {
 	switch {
 	case w.summoned:
-	case w.parked:
-		w.parked = false
+	case w.parked > 0:
+		w.parked--
 		w.arrived.Signal()
 	default:
 		w.running.Go(w.work)
@@ -69,10 +74,10 @@ func (w *workers) work() {
 			continue
 		}
 		w.report()
-		if w.parked || w.summoned || w.stopped {
+		if w.parked == maxParked || w.stopped {
 			return
 		}
-		w.parked = true
+		w.parked++
 		w.arrived.Wait()
 	}
 }
@@ -106,6 +111,6 @@ func (w *workers) report() {
 func (w *workers) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.stopped = true
-	w.arrived.Signal()
+	w.stopped, w.parked = true, 0
+	w.arrived.Broadcast()
 }
