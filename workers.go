@@ -1,6 +1,7 @@
 package afloat
 
 import (
+	"github.com/afloat-raft/afloat/internal/try"
 	"slices"
 	"sync"
 
@@ -74,7 +75,7 @@ func (w *workers) work() {
 			continue
 		}
 		w.report()
-		if w.parked == maxParked || w.stopped {
+		if try.Now().Churn && (w.parked > 0 || w.summoned) || w.parked == maxParked || w.stopped {
 			return
 		}
 		w.parked++

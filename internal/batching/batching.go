@@ -14,6 +14,7 @@
 package batching
 
 import (
+	"github.com/afloat-raft/afloat/internal/try"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,6 +119,12 @@ func (b *Batcher) Committed(took time.Duration) {
 // Waited notes a wait that has just ended, such as that of a timer which fired late. A long enough wait counts as a
 // stall.
 func (b *Batcher) Waited(took time.Duration) {
+	if try.Now().NoSpell {
+		b.host.mu.Lock()
+		b.host.scarcity = scarcity{}
+		b.host.unlock()
+		return
+	}
 	if took < 2*b.usual+minStall {
 		return
 	}
@@ -198,7 +205,7 @@ func (b *Batcher) SyncDelay(bytes int) time.Duration {
 		// follow. Those of busy machines take longer to come. Only stalls limit the host to one sync in a period, since
 		// a batch that just misses it waits for the next.
 		spacing := h.scarcity.period(b.now)
-		h.syncAt, h.syncBytes = max(b.now, h.syncAt+spacing, h.periodAt+max(spacing/8, h.steadily(b.now)/4)), 0
+		h.syncAt, h.syncBytes = max(b.now, h.syncAt+spacing, h.periodAt+max(spacing/8, h.steadily(b.now)*try.Now().Linger/16)), 0
 	}
 	if h.syncBytes += bytes; h.syncBytes >= fullSyncBytes {
 		h.syncAt = b.now

@@ -1,6 +1,9 @@
 package batching
 
-import "time"
+import (
+	"github.com/afloat-raft/afloat/internal/try"
+	"time"
+)
 
 // On a machine whose processors are busy, each packet and each sync of a write queues for them, on every host that it
 // passes. Nothing need stall. But batches leave the processors idle more often, which shortens those queues by about as
@@ -73,7 +76,7 @@ func (b *Batcher) judge() {
 		c.waryUntil = b.now + quietTime
 	}
 	busy := c.writes > 0 && b.usual >= minSlowCommit && c.worked*minBusyShare >= b.now-c.judgedAt
-	if c.found++; !busy || clientsWait || b.now < c.waryUntil || h.Starvation == nil || h.Starvation() < least {
+	if c.found++; try.Now().Old || !busy || clientsWait || b.now < c.waryUntil || h.Starvation == nil || h.Starvation() < least {
 		c.found = 0
 	}
 
@@ -82,6 +85,13 @@ func (b *Batcher) judge() {
 	if c.found >= judgementsToBegin || c.found > 0 && steady {
 		h.steadyPeriod, h.steadyUntil = min(b.usual*3/2, maxSteadyPeriod), b.now+steadyTime
 	}
+	if p := try.Now().Period; p > 0 {
+		h.steadyPeriod = p
+	}
+	if try.Now().Old {
+		h.steadyUntil = 0
+	}
+	try.Usual.Store(int64(b.usual))
 	h.contended.Store(b.now < h.steadyUntil)
 }
 
