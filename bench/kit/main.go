@@ -58,7 +58,10 @@ func groupOf(name string) afloat.GroupID {
 }
 
 func main() {
+	level := bank.Level
+	bank.Level = 2 // A rehearsal tries the level of the new release.
 	replay.Main(bank.Scratch)
+	bank.Level = level
 	flag.Parse()
 	bank.KeepIDs = *keepIDs
 	slog.SetLogLoggerLevel(slog.LevelError)
