@@ -6,7 +6,7 @@ These runs are of earlier code; [the manual](../../docs/results/README.md) has t
 
 ## The largest run so far
 
-[Where the time goes](where-the-time-goes.md) has the latest runs on real machines, with each phase beside its limit. [Their tables](thirty-hosts-tables.md) are whole.
+[Where the time goes](where-the-time-goes.md) has the latest runs on real machines, with each phase beside its limit. [Their tables](thirty-hosts-tables.md) are whole. [The same code on one machine](speed-beside-0.1.0.md) was timed beside 0.1.0.
 [480 hosts on machines of their own](scale.md) went through a whole rollout, with power cuts and lost machines. That page has the figures, the missed aims and the earlier runs.
 
 On one machine, with aged stores, disks capped at 100 MiB/s, and a payment load of 250 writes a second for each host ([these runs](migration.md), three of each):

@@ -58,7 +58,8 @@ The last five columns below are percent of the hosts' cores until 90% had finish
 2. **Loading is over half of a turn, and the core is then 3% idle.** Afloat gets 48% of the core meanwhile, and reads 173 MB/s. In a profile, restores were 52% of its samples, nearly all copying into fresh pages, reads and CRCs. Only a state machine that serves from its files avoids that.
 3. **From 0.1.0, the old hosts' own work.** Their snapshots have no quick sum, they compare by SHA-256, they take snapshots at the old pace, and their p99 is 0.1.0's. A new build cannot change that.
 4. **Commit: the slowest host, twice.** From this tree, all but 8 groups were compared within 16 s, the last group and the rehearsal took 19 s more, and the last host took 15 s to delete its mirror.
-5. **The core at rest.** [The cost is spread thin](../design/the-core-at-rest.md), and batching longer raises the median write, which is already 11 ms where the floor's is 6.
+5. **The p99 on one machine.** The aim for the touched groups was 1.25 times that at rest. [It is 1.5 going forward and 1.8 going back](speed-beside-0.1.0.md), from restarts and unpaced reading and hashing. The p99 at rest has risen too.
+6. **The core at rest.** [The cost is spread thin](../design/the-core-at-rest.md), and batching longer raises the median write, which is already 11 ms where the floor's is 6.
 
 ### What these runs do not show
 
