@@ -43,6 +43,21 @@ This is the library under `bench/`'s own state machine, with five processes and 
 
 The lone write is worse in every run, by about as much as [the fix of K24](cost-of-the-fixes.md) was measured to cost. The peaks overlap.
 
+## The kit
+
+`go run -C bench ./kit -system kit-processes -phases within,rollout -for 4s` ran at 23a0a9ec and dccb5249 in turn. It has three hosts, a million accounts, and as many transfers as they can take. Every balance was right.
+
+| | 0.1.0 | dccb5249 |
+|---|---|---|
+| at rest, thousand transfers/s | 379, 283, 414 | 403, 379, 399 |
+| at rest, p99, ms | 33, 57, 30 | 29, 30, 29 |
+| the rollout with its commit, s | 4, 4, 4 | **19, 14, 14** |
+| meanwhile, thousand transfers/s | 183, 139, 202 | 187, 188, 198 |
+| meanwhile, p99, ms | 60, 35, 40 | **1,210**, 35, 39 |
+
+In the new build's first run, the machine's processors waited 376 s in all for the hypervisor, and in the second run of 0.1.0 55 s. In the others they waited 3 s at most.
+**The kit gains nothing at this size, and its rollout takes 10 s longer.** That was not traced. The likely cause is the rehearsal, since the benchmark gave 0.1.0 no level to rehearse, and a commit now refuses that.
+
 ## An earlier commit, timed by mistake
 
 The first comparison took 6b193753, which is 135 commits before 23b937f3 and has no `HurrySwitch`. It says nothing of the finished work.
@@ -66,9 +81,7 @@ The whole machine used 1,261 to 1,334 CPU seconds a run with 6b193753, and 943 t
 ## Not measured
 
 - Going forward again, and the commit, with 23b937f3. The first comparison had used up the time.
-- The kit. An edit that was made to `bench/kit` for the comparison had a mistake, so that program was not built.
-  It needed one because `go run -C bench ./kit -system kit-processes -phases within,rollout` fails at 02f0460e: the commit is refused, since "the program does not give replay the kind "payments" at level 2".
-  With `bank.Level` set to 2 around `replay.Main`, a small run passed.
+- The kit with a large state, or on a capped disk.
 - A rollout from the real 0.1.0 to the new build, the sample service's own lone write and peak, hosts with one busy core, and more than one machine.
 
 ## To repeat it
