@@ -13,7 +13,7 @@
 
 **The cost.** All wait for the planned canary's snapshots, and for the slowest host of the first whole wave. On thirty machines that wave took 30 and 59 s, where its median host took 28 and 49.
 
-**What is left.** With ten or more cells, the one host in ten that is left behind may be the only one that runs the faulty command. Version 0.1.0 has the same gap. Closing it would break the promise that a straggler holds up only its peers.
+**What is left.** With ten or more cells, the one host in ten that is left behind may be the only one that runs the faulty command, as `speed2/4` shows. By its code, version 0.1.0 has the same gap. Closing it would break the promise that a straggler holds up only its peers.
 
 **The tests.** `TestTheCanaryStaysThoughOtherHostsHaveTheirSnapshotsLongBeforeIt` and `TestNoCellGetsASecondHostOfANewBuildBeforeEachHasComparedItsFirst`, and both scripts.
 The test of the deleted rule went with it. Four tests of `cell_pace_test.go` held up a cell's first host, and now hold up its second.
